@@ -61,6 +61,8 @@ type Copier struct {
 	finisher *maintenance.Queue
 	readBack *readBack
 	epoch    uint64
+	// lastTransferState is that of the previous round, so that DDL does not reset the windows.
+	lastTransferState transferState
 	// queueSnapshot is that of partialCopy.
 	queueSnapshot *snapshot.Snapshot
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -90,6 +91,8 @@ func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, claim Ra
 	if len(request.Keys) > 1 || request.Range.End-request.Range.Start > 1 {
 		writer.limit = request.getResponseLimit()
 	}
+	startTime := time.Now()
+	var rowsDuration time.Duration
 	err := readSnapshot(ctx, conn, request, claim, func(reader *snapshot.Reader, hashRow func([]byte)) error {
 		writer.hashRow = hashRow
 		reader.ChecksEncoding, reader.ReadsStoredXML = true, true
@@ -106,6 +109,7 @@ func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, claim Ra
 			_, err := writer.Write(change.AppendTuple(nil, values...))
 			return err
 		}
+		defer func(rowsTime time.Time) { rowsDuration = time.Since(rowsTime) }(time.Now())
 		switch {
 		case request.IsKeysOnly:
 			reader.Columns = tablesql.GetKeyColumns(request.Table)
@@ -115,6 +119,7 @@ func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, claim Ra
 		}
 		return reader.CopyRange(ctx, request.Range, request.Format, writer)
 	})
+	writer.header.WaitDuration = time.Since(startTime) - rowsDuration
 	if writer.header.IsTooLarge {
 		writer.blocks = nil
 		return &writer.response, nil

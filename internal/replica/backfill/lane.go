@@ -80,19 +80,19 @@ func newTableLoad(table *tableState, request readRequest, settings config.Copy) 
 func (t sourceTable) isMostlyTOAST() bool { return t.SizeBytes > max(2*t.HeapBytes, minToastLaneSize) }
 
 // assignLanes puts the tables with the most index entries to build first, so that those builds overlap the other loads.
-func assignLanes(tables []*tableLoad, settings config.Copy) []*lane {
+func assignLanes(tables []*tableLoad, settings config.Copy, windowSize int64) []*lane {
 	slices.SortFunc(tables, func(left, right *tableLoad) int {
 		return cmp.Or(cmp.Compare(right.source.SecondaryIndexCount*right.source.HeapBytes,
 			left.source.SecondaryIndexCount*left.source.HeapBytes), left.definition.Name.Compare(right.definition.Name))
 	})
-	shared := &lane{window: newWindow(settings), loaderLimit: settings.Workers}
+	shared := &lane{window: newWindow(settings, windowSize), loaderLimit: settings.Workers}
 	var lanes []*lane
 	for _, table := range tables {
 		switch source := table.source; {
 		case source.NeedsOrder && source.SizeBytes > getMinChunkSize(settings):
-			table.lane = &lane{window: newWindow(settings), loaderLimit: 1, isOrdered: true}
+			table.lane = &lane{window: newWindow(settings, windowSize), loaderLimit: 1, isOrdered: true}
 		case source.isMostlyTOAST():
-			table.lane = &lane{window: newWindow(settings), loaderLimit: toastLoaderCount}
+			table.lane = &lane{window: newWindow(settings, windowSize), loaderLimit: toastLoaderCount}
 		default:
 			table.lane = shared
 		}

@@ -123,7 +123,8 @@ type readHeader struct {
 	IsTooLarge bool `json:"is_too_large"`
 	// IsText is true if the rows are a replica's, and so in snapshot.CopyText.
 	IsText bool `json:"is_text"`
-	// WaitDuration is how long a catch-up read waited for that replica's applier.
+	// WaitDuration is the part of the read that does not depend on its size: the statements around the rows, which are slow on
+	// a busy server, and the waits for a standby's replay or a replica's applier.
 	WaitDuration time.Duration `json:"wait_duration"`
 }
 

@@ -38,6 +38,10 @@ const (
 	leavePublicationsQuery = `
 		SELECT coalesce(string_agg(format('ALTER PUBLICATION %I DROP TABLE ONLY %s;', pubname, prrelid::regclass), ''), '')
 		FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE prrelid = ANY ($1) AND pubname ~ $2`
+	// isSlotFullQuery compares the WAL that a slot may still retain with a quarter of the limit.
+	isSlotFullQuery = `
+		SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database()
+			AND safe_wal_size < pg_size_bytes(current_setting('max_slot_wal_keep_size')) / 4)`
 	// lateBuildsQuery returns the WAL that a slot may retain, and the tables with an index that only schema.Finish builds.
 	lateBuildsQuery = `
 		SELECT min(pg_size_bytes(setting || unit)), ARRAY(
@@ -57,6 +61,9 @@ type readBack struct {
 	requests, started chan struct{}
 	minHiddenBytes    int64
 	isFeedRequested   bool
+	// wasSlotFull is the result of the query at slotCheckTime.
+	wasSlotFull   bool
+	slotCheckTime time.Time
 }
 
 func (c *Copier) newReadBack(ctx context.Context) *readBack {
@@ -133,6 +140,20 @@ func (r *readBack) advance(ctx context.Context, isBuilding bool) error {
 		}
 	}
 	return nil
+}
+
+// isSlotFull reports whether the loaders must pause. The slot retains their WAL until a blocking build commits.
+func (r *readBack) isSlotFull(ctx context.Context, isBuilding bool) (bool, error) {
+	if !isBuilding || !r.isFeedRequested {
+		return false, nil
+	}
+	if time.Since(r.slotCheckTime) > barrierInterval {
+		r.slotCheckTime = time.Now()
+		if err := r.conn.QueryRow(ctx, isSlotFullQuery).Scan(&r.wasSlotFull); err != nil {
+			return false, fmt.Errorf("read the WAL that the hasher's slot retains: %w", err)
+		}
+	}
+	return r.wasSlotFull, nil
 }
 
 func isLockFailure(err error) bool {

@@ -75,7 +75,7 @@ func (c *Copier) loadTables(ctx context.Context, state copyState, first barrier,
 	defer cancel()
 	r := &round{
 		Copier: c, events: make(chan func() error), gate: newGate(first), tables: map[change.TableName]*tableLoad{},
-		transferState: newTransferState(c.env.Config.Copy),
+		transferState: newTransferState(c.env.Config.Copy, &c.lastTransferState),
 		earliestEnd:   time.Now().Add(min(minRoundFactor*preparationDuration, c.env.Config.Copy.RoundDuration)),
 	}
 	r.group, r.ctx = errgroup.WithContext(ctx)
@@ -94,6 +94,9 @@ func (c *Copier) loadTables(ctx context.Context, state copyState, first barrier,
 		})
 	})
 	err = r.handleEvents()
+	if c.lastTransferState = (transferState{}); err == nil {
+		c.lastTransferState = r.transferState
+	}
 	cancel()
 	_ = r.group.Wait() // handleEvents has returned the first error.
 	for _, conn := range r.idleConns {
@@ -118,7 +121,7 @@ func (r *round) addTables(state copyState) {
 			r.fetching = append(r.fetching, load)
 		}
 	}
-	r.lanes = assignLanes(tables, r.env.Config.Copy)
+	r.lanes = assignLanes(tables, r.env.Config.Copy, r.proposalWindow.size)
 }
 
 // start runs work on another goroutine, and then its result on the round's.
@@ -141,7 +144,9 @@ func (r *round) handleEvents() error {
 		if err := r.advanceTables(passedNumber); err != nil {
 			return err
 		}
-		if err := r.startLoaders(isEnding); err != nil {
+		if isSlotFull, err := r.readBack.isSlotFull(r.ctx, r.finisher.IsBuilding()); err != nil {
+			return err
+		} else if err := r.startLoaders(isEnding, isSlotFull); err != nil {
 			return err
 		}
 		hasUnclaimedRange := r.startTransfers(isEnding)
@@ -200,9 +205,9 @@ func (r *round) getTableFailure() error {
 }
 
 // startLoaders gives the free loaders to the chunks in the order of their arrival, and then to missing keys.
-func (r *round) startLoaders(isEnding bool) error {
+func (r *round) startLoaders(isEnding, isSlotFull bool) error {
 	hasLoader := func(table *tableLoad) bool {
-		return r.loaderCount < r.env.Config.Copy.Workers && table.lane.loaderCount < table.lane.loaderLimit
+		return !isSlotFull && r.loaderCount < r.env.Config.Copy.Workers && table.lane.loaderCount < table.lane.loaderLimit
 	}
 	r.arrived = slices.DeleteFunc(r.arrived, func(next *chunk) bool {
 		if !hasLoader(next.table) || next.table.lane.isOrdered && slices.ContainsFunc(next.table.chunks, func(other *chunk) bool {

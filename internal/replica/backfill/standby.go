@@ -28,8 +28,8 @@ type StandbyTimeouts struct {
 	Replication time.Duration
 }
 
-// DefaultStandbyTimeouts are short, so that reads stop as soon as they delay a standby's replay.
-var DefaultStandbyTimeouts = StandbyTimeouts{Replay: 100 * time.Millisecond, Replication: time.Second}
+// DefaultStandbyTimeouts prefer a wait to a read of the primary. No read starts while earlier ones delay the replay.
+var DefaultStandbyTimeouts = StandbyTimeouts{Replay: 3 * time.Second, Replication: time.Second}
 
 const (
 	// standbyIdleTimeout is how long a read waits for a standby's next block.
@@ -101,12 +101,15 @@ func (s *standby) readRows(parent context.Context, request readRequest) (result 
 	watchdog := time.AfterFunc(standbyIdleTimeout, func() { cancel(errStandbyIsIdle) })
 	defer watchdog.Stop()
 	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+		startTime := time.Now()
 		if err := s.waitForReplay(ctx, conn); err != nil {
 			return err
 		}
+		replayDuration := time.Since(startTime)
 		if result, err = readRows(ctx, conn.Conn(), request, nil, func() { watchdog.Reset(standbyIdleTimeout) }); err != nil {
 			return err
 		}
+		result.header.WaitDuration += replayDuration
 		return s.waitForReplication(ctx, conn)
 	})
 	if err != nil && parent.Err() == nil && rpc.GetCode(err) != rpc.CodeRefused {
@@ -167,7 +170,7 @@ func (s *standby) waitForReplication(ctx context.Context, conn postgres.Querier)
 // pollUntilCurrent returns errStandbyLags unless isCurrent returns true or an error within timeout.
 func pollUntilCurrent(ctx context.Context, timeout time.Duration, isCurrent func() (bool, error)) error {
 	deadline := time.Now().Add(timeout)
-	for interval := minSnapshotPollInterval; time.Now().Before(deadline); interval = min(2*interval, timeout/20) {
+	for interval := minSnapshotPollInterval; time.Now().Before(deadline); interval = min(2*interval, timeout/60) {
 		if hasCaughtUp, err := isCurrent(); err != nil || hasCaughtUp {
 			return err
 		}

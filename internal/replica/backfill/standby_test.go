@@ -29,10 +29,10 @@ func (s replayingServer) Scan(destinations ...any) error {
 }
 
 // The cluster tests use longer timeouts. These tests check the limits of docs/apply.md on a virtual clock.
-func TestDefaultTimeoutAcceptsOnlyAStandbyWithin100Milliseconds(t *testing.T) {
+func TestDefaultTimeoutAcceptsOnlyAStandbyWithinThreeSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := standby{primary: replayingServer{}, timeouts: DefaultStandbyTimeouts}
-		for lag, expected := range map[time.Duration]error{0: nil, 90 * time.Millisecond: nil, 101 * time.Millisecond: errStandbyLags} {
+		for lag, expected := range map[time.Duration]error{0: nil, 2900 * time.Millisecond: nil, 3001 * time.Millisecond: errStandbyLags} {
 			require.Equal(t, expected, server.waitForReplay(t.Context(), replayingServer{replayTime: time.Now().Add(lag)}), lag)
 		}
 	})

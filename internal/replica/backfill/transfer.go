@@ -61,10 +61,11 @@ type transferState struct {
 	retryBackoff            host.Backoff
 }
 
-func newTransferState(settings config.Copy) transferState {
+// newTransferState continues with the windows of previous, which is the zero value in the first round.
+func newTransferState(settings config.Copy, previous *transferState) transferState {
 	return transferState{
-		transferWindow: newWindow(settings), proposalWindow: newWindow(settings),
-		retryBackoff: host.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
+		transferWindow: newWindow(settings, previous.transferWindow.size), proposalWindow: newWindow(settings, previous.proposalWindow.size),
+		roundTrip: previous.roundTrip, retryBackoff: host.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
 	}
 }
 
@@ -333,7 +334,7 @@ func (r *round) recordTransfer(received *chunk, endTime time.Time, err error) {
 		}
 		return
 	}
-	// A smaller window would not shorten the wait for another site's applier.
+	// A smaller window would not shorten that wait. It counts as a round trip does: the window must also cover it.
 	received.startTime = received.startTime.Add(received.response.header.WaitDuration)
 	latency := endTime.Sub(received.startTime)
 	r.transferWindow.recordLatency(received.ExpectedBytes, latency, 2*r.getTargetLatency())

@@ -34,9 +34,10 @@ type window struct {
 	chunkCount             int
 }
 
-func newWindow(settings config.Copy) window {
+// newWindow starts with size, unless that is less than one of the smallest chunks for each of chunksPerWindow.
+func newWindow(settings config.Copy, size int64) window {
 	w := window{minSize: minChunksInFlight * getMinChunkSize(settings), maxSize: getMaxBytesInFlight(settings)}
-	w.setSize(chunksPerWindow * getMinChunkSize(settings))
+	w.setSize(max(size, chunksPerWindow*getMinChunkSize(settings)))
 	return w
 }
 

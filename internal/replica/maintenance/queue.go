@@ -30,7 +30,8 @@ const MaxBlockingLag = 5 * time.Second
 
 const (
 	// A build may block the applier if the heap has at most maxBlockingHeapBytes and a logSizeDivisor-th of log.max_size.
-	maxBlockingHeapBytes = 1 << 30
+	// That takes a minute or two, where concurrent builds, which read the heap twice each, can outlast the other loads.
+	maxBlockingHeapBytes = 8 << 30
 	logSizeDivisor       = 64
 	// Even a lagging applier loses less to the build of tinyHeapBytes than a concurrent one would wait.
 	tinyHeapBytes = 512 << 10

@@ -16,8 +16,8 @@ func TestBuildsOfATableRunTogetherOnlyIfTheyMayBlockTheApplier(t *testing.T) {
 		maxLogSize           config.ByteSize
 		isCaughtUp, expected bool
 	}{
-		"default settings": {heapBytes: 1 << 30, maxLogSize: config.NewDefault().Log.MaxSize, isCaughtUp: true, expected: true},
-		"large heap":       {heapBytes: 2 << 30, isCaughtUp: true},
+		"default settings": {heapBytes: 8 << 30, maxLogSize: config.NewDefault().Log.MaxSize, isCaughtUp: true, expected: true},
+		"large heap":       {heapBytes: 9 << 30, isCaughtUp: true},
 		"small log":        {heapBytes: 1 << 30, maxLogSize: 1 << 30, isCaughtUp: true},
 		"backlog":          {heapBytes: 1 << 20},
 	} {

@@ -50,6 +50,8 @@ type copyRead struct {
 	// failure is the first reason not to merge chunk.
 	failure error
 	wasRead bool
+	// rowCount is set once chunk waits for its merge.
+	rowCount int
 }
 
 // WaitForMemory implements backfill.RangeClaim.
@@ -115,21 +117,18 @@ func (r *copyRead) beginScan(ctx context.Context, conn *pgx.Conn, reader *snapsh
 	if r.chunk, err = digestindex.NewChunk(r.table); err != nil {
 		return err
 	}
+	r.chunk.Reserve(min(r.share.estimateRowCount(r.table.ID, r.tuples), maxReservedRowCount))
 	return (&scanReader{table: r.table, conn: conn}).prepare(ctx)
 }
 
 // readCounted calls read, and proves that its statement and its decoding missed no row, which the target would lack too. The
 // server counts the rows of the same snapshot with the scrub's own selection, and reads no TOAST value for that.
 func (r *copyRead) readCounted(ctx context.Context, reader *snapshot.Reader, read func() error) error {
-	if r.failure != nil {
-		return read()
-	}
-	storedCount, err := reader.CountTuples(ctx, r.requested)
-	if err != nil {
+	if err := read(); err != nil || r.failure != nil {
 		return err
 	}
-	r.chunk.Reserve(int(min(storedCount, maxReservedRowCount)))
-	if err = read(); err == nil && r.failure == nil && storedCount != int64(r.chunk.GetRowCount()) {
+	storedCount, err := reader.CountTuples(ctx, r.requested)
+	if err == nil && storedCount != int64(r.chunk.GetRowCount()) {
 		r.failure = fmt.Errorf("the read returned %d of %d rows", r.chunk.GetRowCount(), storedCount)
 		r.service.env.Logger.Error("a read of the initial copy is incomplete", "table", r.table.Catalog.Name.String(),
 			"error", r.failure.Error())
@@ -143,18 +142,18 @@ func (r *copyRead) Close() {
 		r.releaseClaim()
 		return
 	}
+	r.rowCount = r.chunk.GetRowCount()
 	r.copyBacklog.Update(func(backlog *copyBacklog) {
 		if backlog.rowCount == 0 {
 			backlog.progressTime = time.Now()
 		}
-		backlog.rowCount += r.chunk.GetRowCount()
+		backlog.rowCount += r.rowCount
 	})
 	go r.mergeChunk()
 }
 
 func (r *copyRead) mergeChunk() {
 	defer r.releaseClaim()
-	rowCount := r.chunk.GetRowCount()
 	ctx, worker := stage.StartWorker(r.lifetime, stage.Scrub)
 	defer worker.Stop()
 	worker.Set(stage.WaitInput)
@@ -164,10 +163,10 @@ func (r *copyRead) mergeChunk() {
 		r.failure = r.scan.MergeTuples(r.chunk, r.tuples, 0)
 	}
 	if r.failure == nil {
-		r.service.copyRowCount.Add(float64(rowCount))
+		r.service.copyRowCount.Add(float64(r.rowCount))
 	}
 	r.copyBacklog.Update(func(backlog *copyBacklog) {
-		backlog.rowCount, backlog.progressTime = backlog.rowCount-rowCount, time.Now()
+		backlog.rowCount, backlog.progressTime = backlog.rowCount-r.rowCount, time.Now()
 	})
 }
 
@@ -182,7 +181,7 @@ func (r *copyRead) releaseClaim() {
 		r.service.env.Logger.Debug("the scrub reads a range of the initial copy again", "table", r.table.Catalog.Name.String(),
 			"cause", r.failure.Error())
 	}
-	if r.share.releaseCopyClaim(r.table.ID, r.tuples, r.wasRead) {
+	if r.share.releaseCopyClaim(r.table.ID, r.tuples, r.wasRead, r.rowCount) {
 		r.notify()
 	}
 }

@@ -33,6 +33,8 @@ type sharedTable struct {
 	copyClaims, scrubClaims snapshot.RangeSet
 	// copyEnd follows the last range that a copy has read.
 	copyEnd snapshot.TupleID
+	// rowsPerTupleID is that of the last range.
+	rowsPerTupleID float64
 }
 
 // isShareable reports whether a copy's reads can serve the pass of table. They do not show the stored generated columns
@@ -92,7 +94,7 @@ func (s *copyShare) claimForCopy(
 }
 
 // releaseCopyClaim reports whether the table has no other claim of a copy.
-func (s *copyShare) releaseCopyClaim(id digestindex.TableID, tuples snapshot.Range, wasRead bool) (isLast bool) {
+func (s *copyShare) releaseCopyClaim(id digestindex.TableID, tuples snapshot.Range, wasRead bool, rowCount int) (isLast bool) {
 	s.service.ExpectReads()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -101,7 +103,17 @@ func (s *copyShare) releaseCopyClaim(id digestindex.TableID, tuples snapshot.Ran
 	if s.copyClaimCount--; wasRead {
 		shared.copyEnd = max(shared.copyEnd, tuples.End)
 	}
+	if rowCount > 0 {
+		shared.rowsPerTupleID = float64(rowCount) / float64(tuples.End-tuples.Start)
+	}
 	return len(shared.copyClaims) == 0
+}
+
+// estimateRowCount has a margin, because a chunk that outgrows its memory copies all of it.
+func (s *copyShare) estimateRowCount(id digestindex.TableID, tuples snapshot.Range) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(1.1 * s.getTableLocked(id).rowsPerTupleID * float64(tuples.End-tuples.Start))
 }
 
 // listUnclaimed returns the pending tuples that no copy is reading.
