@@ -1,3 +1,5 @@
+// Package changelog reads a shard's change log from its stores or from a relay, across failures and epochs.
+// Package logstore writes and serves it.
 package changelog
 
 import (
@@ -13,6 +15,8 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/preview"
+	"lagproof.dev/lagproof/internal/changelog/protocol"
+	"lagproof.dev/lagproof/internal/changelog/witness"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -28,12 +32,12 @@ var ErrMarkerLost = errors.New("the change log restarted before the marker was l
 type Client struct {
 	env      *host.Environment
 	shard    string
-	witness  *witness
+	Witness  *witness.Witness
 	retained *retainedLog
 	previews *preview.Receiver
 
 	mutex     sync.Mutex
-	positions map[Consumer]change.Position
+	positions map[protocol.Consumer]change.Position
 
 	// readAhead is nil until the first call of FollowAndRetain.
 	readAhead atomic.Pointer[readAhead]
@@ -47,8 +51,8 @@ func NewClient(env *host.Environment) *Client {
 // NewShardClient returns a Client of any shard. It performs no I/O.
 func NewShardClient(env *host.Environment, shard string) *Client {
 	return &Client{
-		env: env, shard: shard, witness: newWitness(env, shard), retained: &retainedLog{env: env},
-		positions: map[Consumer]change.Position{}, previews: preview.NewReceiver(newDiskQuota(env, math.MaxInt64)),
+		env: env, shard: shard, Witness: witness.New(env, shard), retained: &retainedLog{env: env},
+		positions: map[protocol.Consumer]change.Position{}, previews: preview.NewReceiver(newDiskQuota(env, math.MaxInt64)),
 	}
 }
 
@@ -78,9 +82,9 @@ func (c *Client) callInEpoch(ctx context.Context, action func(context.Context, t
 // that is emitted afterwards is logged after the result, unless the slot is lost.
 func (c *Client) GetHead(ctx context.Context) (head Head, err error) {
 	err = c.callInEpoch(ctx, func(ctx context.Context, state topology.State) error {
-		request := describeRequest{ShouldWaitForLeader: true, MinEpoch: state.Epoch}
-		leader, err := callFirst(ctx, c.env.Client, describeEndpoint, c.listStores(state.PrimarySite), request)
-		head = newHead(leader.Response.Head)
+		request := protocol.DescribeRequest{ShouldWaitForLeader: true, MinEpoch: state.Epoch}
+		leader, err := protocol.CallFirst(ctx, c.env.Client, protocol.DescribeEndpoint, c.listStores(state.PrimarySite), request)
+		head = NewHead(leader.Response.Head)
 		if err != nil {
 			return fmt.Errorf("wait for a log store of site %s to read its slot: %w", state.PrimarySite, err)
 		}
@@ -111,11 +115,11 @@ func (c *Client) WaitForMarker(ctx context.Context, token string) (position chan
 	var primarySites []string
 	err = c.callInEpoch(ctx, func(ctx context.Context, state topology.State) error {
 		primarySites = append(primarySites, state.PrimarySite)
-		result, err := callFirst(ctx, c.env.Client, markerEndpoint, c.listStores(primarySites...), token)
+		result, err := protocol.CallFirst(ctx, c.env.Client, protocol.MarkerEndpoint, c.listStores(primarySites...), token)
 		position = result.Response
 		return err
 	})
-	if rpc.GetCode(err) == codeMarkerLost {
+	if rpc.GetCode(err) == protocol.CodeMarkerLost {
 		return 0, ErrMarkerLost
 	} else if err != nil {
 		return 0, fmt.Errorf("wait for a marker in the change log: %w", err)
@@ -130,7 +134,7 @@ func (c *Client) PrepareSlot(ctx context.Context) error {
 	if state.Cutover.Phase != topology.CutoverPreparing || state.Cutover.TargetSite != c.env.Node.Site {
 		return fmt.Errorf("site %s is not the target of a cutover in progress", c.env.Node.Site)
 	}
-	_, err := callFirst(ctx, c.env.Client, prepareEndpoint, c.listStores(c.env.Node.Site), state.Cutover.Attempt)
+	_, err := protocol.CallFirst(ctx, c.env.Client, protocol.PrepareEndpoint, c.listStores(c.env.Node.Site), state.Cutover.Attempt)
 	if err != nil {
 		return fmt.Errorf("wait for the log slot of site %s: %w", c.env.Node.Site, err)
 	}
@@ -139,7 +143,7 @@ func (c *Client) PrepareSlot(ctx context.Context) error {
 
 // Acknowledge records that a consumer of this node will not read position or earlier again, even
 // after a crash. It does not block; Run reports it to the stores.
-func (c *Client) Acknowledge(consumer Consumer, position change.Position) {
+func (c *Client) Acknowledge(consumer protocol.Consumer, position change.Position) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.positions[consumer] = position
@@ -154,15 +158,21 @@ func (c *Client) Run(ctx context.Context) error {
 	var saver sync.WaitGroup
 	defer saver.Wait()
 	defer c.replaceReadAhead(nil)
-	saver.Go(func() { c.witness.saveUntilDone(ctx) })
+	saver.Go(func() { c.Witness.SaveUntilDone(ctx) })
 	for host.Sleep(ctx, acknowledgementInterval) == nil {
 		c.mutex.Lock()
-		request := acknowledgement{Site: c.env.Node.Site, Positions: maps.Clone(c.positions)}
+		request := protocol.Acknowledgement{Site: c.env.Node.Site, Positions: maps.Clone(c.positions)}
 		c.mutex.Unlock()
 		if state, _ := c.env.Topology.Get(); len(request.Positions) > 0 && state.IsRunningAt(request.Site) {
 			// A failure only delays the deletion of segments.
-			acknowledgeEndpoint.CallAll(ctx, c.env.Client, c.listStores(state.PrimarySite), request)
+			protocol.AcknowledgeEndpoint.CallAll(ctx, c.env.Client, c.listStores(state.PrimarySite), request)
 		}
 	}
 	return nil
 }
+
+// Consumers. A store keeps the log for the applier of every replica and the hasher of the primary.
+const (
+	ConsumerApplier protocol.Consumer = "applier"
+	ConsumerHasher  protocol.Consumer = "hasher"
+)

@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/preview"
+	"lagproof.dev/lagproof/internal/changelog/protocol"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -18,6 +19,9 @@ import (
 	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/topology"
 )
+
+// batchQueueSize is small, because a batch holds at least one row of any size.
+const batchQueueSize = 2
 
 // ResyncError reports that no store will ever provide the change that a follower needs next.
 type ResyncError struct {
@@ -63,7 +67,7 @@ func (f *follower) followLog(
 	var fetcher sync.WaitGroup
 	defer fetcher.Wait()
 	defer cancel(nil)
-	batches := make(chan []*change.Transaction, stageQueueSize)
+	batches := make(chan []*change.Transaction, batchQueueSize)
 	var decoder segment.Decoder
 	f.deliver = func(ctx context.Context, block segment.Block) error {
 		defer fetchWorker.Set(fetchWorker.Set(stage.Computing))
@@ -74,7 +78,7 @@ func (f *follower) followLog(
 		}
 		if err == nil {
 			fetchWorker.Set(stage.Disk)
-			f.witness.recordPoint(block.End)
+			f.Witness.RecordPoint(block.End)
 			writer.retainBlock(block)
 		}
 		return err
@@ -145,10 +149,10 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 		return f.requestResync(ctx, state, segment.Point{},
 			fmt.Sprintf("a promotion discarded the changes after position %d", f.after.Position))
 	}
-	request := followRequest{After: f.after, Site: f.env.Node.Site}
+	request := protocol.FollowRequest{After: f.after, Site: f.env.Node.Site}
 	request.After.Epoch = max(f.after.Epoch, state.Epoch)
 	if f.after.Cursor.XID == 0 {
-		request.Witness = f.witness.getPoint(f.after.Generation, state.Epoch)
+		request.Witness = f.Witness.GetPoint(f.after.Generation, state.Epoch)
 	}
 	sites, finalPosition := f.findOwners(state)
 	request.Through = finalPosition
@@ -157,9 +161,9 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 		return err
 	}
 	f.missingSince, request.Previews = time.Time{}, f.receiver.GetHoldings()
-	receive := followEndpoint.ReceiveStriped
+	receive := protocol.FollowEndpoint.ReceiveStriped
 	if store.Site == f.env.Node.Site {
-		receive = followEndpoint.Receive
+		receive = protocol.FollowEndpoint.Receive
 	}
 	err = receive(ctx, f.env.Client, store, request, f.receiver.NewParser(func(block segment.Block) error {
 		err := f.acceptBlock(ctx, store, block)
@@ -168,7 +172,7 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 		}
 		return err
 	}))
-	if rpc.GetCode(err) == codeDiverged && store.Site == state.PrimarySite {
+	if rpc.GetCode(err) == protocol.CodeDiverged && store.Site == state.PrimarySite {
 		return f.reportDivergence(ctx, state, err.Error())
 	}
 	return err
@@ -190,26 +194,26 @@ func (f *follower) findOwners(state topology.State) (sites []string, finalPositi
 
 // locateStore returns a store that can serve request, or a *ResyncError if none ever will.
 func (f *follower) locateStore(
-	ctx context.Context, state topology.State, stores []config.Node, request followRequest,
+	ctx context.Context, state topology.State, stores []config.Node, request protocol.FollowRequest,
 ) (config.Node, error) {
-	first, err := callFirst(ctx, f.env.Client, describeEndpoint, stores,
-		describeRequest{
+	first, err := protocol.CallFirst(ctx, f.env.Client, protocol.DescribeEndpoint, stores,
+		protocol.DescribeRequest{
 			ShouldWaitForLeader: true, MinEpoch: request.After.Epoch, After: request.After, Witness: request.Witness,
 		})
-	if err != nil || first.Response.canServe(request.After) {
+	if err != nil || first.Response.CanServe(request.After) {
 		return first.Node, err
 	}
 
 	leader := first.Response
 	var delayCause error // why a store may still provide the change
-	for _, result := range describeEndpoint.CallAll(ctx, f.env.Client, stores, describeRequest{}) {
+	for _, result := range protocol.DescribeEndpoint.CallAll(ctx, f.env.Client, stores, protocol.DescribeRequest{}) {
 		// request.Through is set if the change is of an earlier epoch, which that epoch's site holds.
 		mayStoreChange := result.Node.Site == first.Node.Site ||
 			request.Through != 0 && slices.Contains(state.Sites, result.Node.Site)
 		switch {
-		case result.Response.canServe(request.After):
+		case result.Response.CanServe(request.After):
 			return result.Node, nil
-		case result.Response.hasNext(request.After):
+		case result.Response.HasNext(request.After):
 			delayCause = fmt.Errorf("node %s does not serve it yet", result.Node.Name)
 		case result.Err != nil && mayStoreChange:
 			delayCause = result.Err
@@ -241,19 +245,19 @@ func (f *follower) reportDivergence(ctx context.Context, state topology.State, r
 	return f.requestResync(ctx, state, f.after, reason)
 }
 
-// requestResync returns a *ResyncError with the leader's resume point. diverged is describeRequest.Diverged.
+// requestResync returns a *ResyncError with the leader's resume point. diverged is protocol.DescribeRequest.Diverged.
 func (f *follower) requestResync(
 	ctx context.Context, state topology.State, diverged segment.Point, reason string,
 ) error {
-	request := describeRequest{ShouldWaitForLeader: true, MinEpoch: state.Epoch, Diverged: diverged}
-	leader, err := callFirst(ctx, f.env.Client, describeEndpoint, f.listStores(state.PrimarySite), request)
+	request := protocol.DescribeRequest{ShouldWaitForLeader: true, MinEpoch: state.Epoch, Diverged: diverged}
+	leader, err := protocol.CallFirst(ctx, f.env.Client, protocol.DescribeEndpoint, f.listStores(state.PrimarySite), request)
 	if err != nil {
 		return err
 	}
 	return newResyncError(leader.Response, reason)
 }
 
-func newResyncError(leader description, reason string) error {
-	resume := leader.getResumePoint()
+func newResyncError(leader protocol.Description, reason string) error {
+	resume := leader.GetResumePoint()
 	return &ResyncError{Generation: resume.Generation, Position: resume.Position, Reason: reason}
 }

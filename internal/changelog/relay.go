@@ -5,6 +5,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/preview"
+	"lagproof.dev/lagproof/internal/changelog/protocol"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
@@ -63,7 +64,7 @@ func (c *Client) handleRelayFollow(ctx context.Context, request relayFollowReque
 	if err != nil {
 		return err
 	}
-	if err := compareHistory(block, after); err != nil {
+	if err := protocol.CompareHistory(block, after); err != nil {
 		return err
 	}
 	sender := preview.NewSender(&c.previews.Set, request.Previews, after.Position, send)

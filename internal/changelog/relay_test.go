@@ -1,4 +1,4 @@
-package changelog
+package changelog_test
 
 import (
 	"context"
@@ -12,30 +12,52 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/logstore"
+	"lagproof.dev/lagproof/internal/changelog/protocol"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/dev/faultproxy"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/rollforward"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/topology"
+	"lagproof.dev/lagproof/test/logtest"
 )
 
+// relayCluster has one store.
+type relayCluster struct {
+	*logtest.Cluster
+	store     *logstore.Service
+	stopStore func()
+}
+
+func (c *relayCluster) startStore() {
+	node, _ := c.Config.FindNode(logtest.FirstStore)
+	env, err := host.NewEnvironment(c.Config, node, c.Environments[logtest.FirstStore].Logger)
+	require.NoError(c.T, err)
+	env.Topology = c.Topology
+	c.store, err = logstore.New(env, rollforward.New(env))
+	require.NoError(c.T, err)
+	c.stopStore = c.ServeNode(env, c.store.Run)
+}
+
 type testReplica struct {
-	*testFollower
-	client *Client
+	*logtest.Follower
+	client *changelog.Client
 	// fromStore and fromRelay carry what the replica receives.
 	fromStore, fromRelay *faultproxy.Link
 	isBlocked            host.Watched[bool]
 }
 
 // startRelayedReplicas returns three replicas, of which the last two read from the first.
-func startRelayedReplicas(t *testing.T) (*testCluster, []*testReplica) {
-	cluster := newTestCluster(t, hosttest.Site{Name: "a", DSN: startDatabase(t, control.StatePrimary).DSN()},
-		hosttest.Site{Name: "b"}, hosttest.Site{Name: "c"}, hosttest.Site{Name: "d"})
-	cluster.startStore(firstStore)
-	start := cluster.getHead().Position
+func startRelayedReplicas(t *testing.T) (*relayCluster, []*testReplica) {
+	cluster := &relayCluster{Cluster: logtest.NewCluster(t, hosttest.Site{Name: "a", DSN: logtest.StartDatabase(t, control.StatePrimary).DSN()},
+		hosttest.Site{Name: "b"}, hosttest.Site{Name: "c"}, hosttest.Site{Name: "d"})}
+	cluster.startStore()
+	start := cluster.GetHead().Position
 	var replicas []*testReplica
 	for _, name := range []string{"b-0", "c-0", "d-0"} {
 		replicas = append(replicas, cluster.startReplica(name, start))
@@ -44,28 +66,26 @@ func startRelayedReplicas(t *testing.T) (*testCluster, []*testReplica) {
 	return cluster, replicas
 }
 
-func (c *testCluster) startReplica(name string, start change.Position) *testReplica {
+func (c *relayCluster) startReplica(name string, start change.Position) *testReplica {
 	replica := &testReplica{fromStore: faultproxy.NewLink(), fromRelay: faultproxy.NewLink()}
 	routes := map[string]string{}
-	for target, link := range map[string]*faultproxy.Link{firstStore: replica.fromStore, "b-0": replica.fromRelay} {
+	for target, link := range map[string]*faultproxy.Link{logtest.FirstStore: replica.fromStore, "b-0": replica.fromRelay} {
 		node, _ := c.Config.FindNode(target)
-		listener, err := new(net.ListenConfig).Listen(c.ctx, "tcp", "127.0.0.1:0")
-		require.NoError(c.t, err)
+		listener, err := new(net.ListenConfig).Listen(c.Ctx, "tcp", "127.0.0.1:0")
+		require.NoError(c.T, err)
 		routes[node.Address] = listener.Addr().String()
 		selectLinks := func(net.Addr) (_, _ *faultproxy.Link) { return faultproxy.NewLink(), link }
-		go faultproxy.Proxy{TargetAddress: node.Address, SelectLinks: selectLinks}.Serve(c.ctx, listener)
+		go faultproxy.Proxy{TargetAddress: node.Address, SelectLinks: selectLinks}.Serve(c.Ctx, listener)
 	}
 	node, _ := c.Config.FindNode(name)
-	require.NoError(c.t, os.MkdirAll(node.DataDirectory, 0o700))
+	require.NoError(c.T, os.MkdirAll(node.DataDirectory, 0o700))
 	env, err := host.NewEnvironment(c.Config, node, c.Environments[name].Logger)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	env.Topology, env.Client = c.Topology, rpc.NewClient(env.Identity, rpc.NewDialer(routes))
-	replica.client = NewClient(env)
+	replica.client = changelog.NewClient(env)
 	replica.client.RegisterRetainedLog()
-	listener := hosttest.Listen(c.t, node.Address)
-	hosttest.Start(c.t, func(ctx context.Context) error { return env.Server.Serve(ctx, listener) })
-	hosttest.Start(c.t, replica.client.Run)
-	replica.testFollower = c.startFollowerWith(replica.followUnlessBlocked, 1, start)
+	c.ServeNode(env, replica.client.Run)
+	replica.Follower = c.StartFollowerWith(replica.followUnlessBlocked, 1, start)
 	return replica
 }
 
@@ -76,7 +96,7 @@ func (r *testReplica) followUnlessBlocked(
 		if _, err := r.isBlocked.WaitUntil(ctx, func(isBlocked bool) bool { return !isBlocked }); err != nil {
 			return err
 		}
-		defer r.client.Acknowledge(ConsumerApplier, batch[len(batch)-1].EndPosition())
+		defer r.client.Acknowledge(changelog.ConsumerApplier, batch[len(batch)-1].EndPosition())
 		return handler(batch)
 	})
 }
@@ -86,26 +106,25 @@ func (r *testReplica) setBlocked(isBlocked bool) {
 }
 
 // waitForRoute logs markers, because a replica leaves a store only after a block.
-func (c *testCluster) waitForRoute(replicas []*testReplica, isRelayed bool) {
+func (c *relayCluster) waitForRoute(replicas []*testReplica, isRelayed bool) {
 	for _, replica := range replicas {
-		c.waitUntil("the replica has changed its route", func() bool {
-			current := replica.client.readAhead.Load()
-			isExpectedRoute := current != nil && current.router.isRelayed() == isRelayed
-			replica.requireRowsAfter(0)
+		c.WaitUntil("the replica has changed its route", func() bool {
+			isExpectedRoute := replica.client.HasRoute(isRelayed)
+			replica.RequireRowsAfter(0)
 			return isExpectedRoute
 		})
 	}
 }
 
 // insertLargeRows adds mebibyteCount MiB to the compressed log.
-func (c *testCluster) insertLargeRows(mebibyteCount int) {
-	conn, value := pgtest.Connect(c.t, c.getPrimaryDSN()), make([]byte, 1<<19)
+func (c *relayCluster) insertLargeRows(mebibyteCount int) {
+	conn, value := pgtest.Connect(c.T, c.GetPrimaryDSN()), make([]byte, 1<<19)
 	for range 2 * mebibyteCount {
 		_, _ = rand.Read(value)
-		c.rowCount++
-		_, err := conn.Exec(c.ctx, "INSERT INTO item VALUES ($1, $2)", c.rowCount,
+		c.RowCount++
+		_, err := conn.Exec(c.Ctx, "INSERT INTO item VALUES ($1, $2)", c.RowCount,
 			base64.StdEncoding.EncodeToString(value))
-		require.NoError(c.t, err)
+		require.NoError(c.T, err)
 	}
 }
 
@@ -120,17 +139,16 @@ func TestLogLeavesThePrimarySiteOnceWhileAppliersAreBlocked(t *testing.T) {
 		replica.fromStore.Update(func(conditions *faultproxy.Conditions) { conditions.IsCut = true })
 	}
 	cluster.insertLargeRows(4)
-	end, logSize := cluster.logMarker(change.MarkerBarrier), cluster.stores[firstStore].log.GetSize()
+	end, logSize := cluster.LogMarker(change.MarkerBarrier), cluster.store.GetStatus().SizeBytes
 	var sentByteCount int64
 	for _, replica := range replicas {
-		buffer := replica.client.findBuffer(1)
-		cluster.waitUntil("the log is buffered", func() bool { return buffer.getStatus().storedRange.Through >= end })
+		cluster.WaitUntil("the log is buffered", func() bool { return replica.client.GetBufferedPosition() >= end })
 		sentByteCount += replica.fromStore.GetByteCount()
 	}
 	require.InEpsilon(t, logSize, sentByteCount, 0.2)
 	for _, replica := range replicas {
 		replica.setBlocked(false)
-		replica.requireRowsAfter(0)
+		replica.RequireRowsAfter(0)
 	}
 }
 
@@ -155,14 +173,14 @@ func TestReplicasBypassAFaultyRelayAndReturnToIt(t *testing.T) {
 			setConditions(fault.fromStore, fault.fromRelay)
 			cluster.insertLargeRows(3)
 			for _, replica := range replicas[1:] {
-				replica.requireRowsAfter(0)
+				replica.RequireRowsAfter(0)
 				require.Greater(t, replica.fromStore.GetByteCount(), int64(2<<20))
 			}
 			setConditions(faultproxy.Conditions{}, faultproxy.Conditions{})
 			cluster.waitForRoute(replicas[1:], true)
-			cluster.insertRows(1000)
+			cluster.InsertRows(1000)
 			for _, replica := range replicas {
-				replica.requireRowsAfter(0)
+				replica.RequireRowsAfter(0)
 			}
 		})
 	}
@@ -184,20 +202,18 @@ func TestPromotionRecoversBlocksThatOnlyABufferHolds(t *testing.T) {
 		replica.setBlocked(true)
 	}
 	var end change.Position
-	for range 4 * stageQueueSize {
-		end = cluster.logMarker(change.MarkerBarrier)
+	for range 4 * changelog.BatchQueueSize {
+		end = cluster.LogMarker(change.MarkerBarrier)
 	}
-	buffer := replicas[0].client.findBuffer(1)
-	cluster.waitUntil("the log is buffered", func() bool { return buffer.getStatus().storedRange.Through == end })
-	cluster.stopStores()
+	cluster.WaitUntil("the log is buffered", func() bool { return replicas[0].client.GetBufferedPosition() == end })
+	cluster.stopStore()
 
 	state, _ := cluster.Topology.Get()
-	survivor := follower{Client: replicas[1].client, after: segment.Point{Generation: 1}}
-	survivor.deliver = func(context.Context, segment.Block) error { return nil }
-	cluster.waitUntil("the survivors provide the whole log", func() bool {
-		_ = survivor.fetchFromSurvivor(cluster.ctx, state.Sites, "a", end)
-		log := ReadSurvivingLog(cluster.ctx, cluster.Config, survivor.env.Client, state, hosttest.ShardName)
-		return survivor.after.Position == end && log.FindEnd(1, 0) == end
+	survivor := segment.Point{Generation: 1}
+	cluster.WaitUntil("the survivors provide the whole log", func() bool {
+		survivor = replicas[1].client.FetchFromSurvivor(cluster.Ctx, survivor, end)
+		log := changelog.ReadSurvivingLog(cluster.Ctx, cluster.Config, cluster.Environments["c-0"].Client, state, hosttest.ShardName)
+		return survivor.Position == end && log.FindEnd(1, 0) == end
 	})
 }
 
@@ -206,48 +222,47 @@ func TestReadAheadResumesAfterItsBufferWasFull(t *testing.T) {
 	cluster, replicas := startRelayedReplicas(t)
 	setSizeLimit := func(sizeLimit int64) {
 		for _, replica := range replicas[:2] {
-			buffer := replica.client.findBuffer(1)
-			buffer.updateState(func() { buffer.sizeLimit = sizeLimit })
+			replica.client.SetBufferSizeLimit(sizeLimit)
 		}
 	}
 	setSizeLimit(0)
-	cluster.insertRows(1000)
-	replicas[2].requireRowsAfter(0)
-	time.Sleep(2 * fullBufferTimeout)
-	setSizeLimit(bufferMemorySize)
+	cluster.InsertRows(1000)
+	replicas[2].RequireRowsAfter(0)
+	time.Sleep(2 * changelog.FullBufferTimeout)
+	setSizeLimit(changelog.BufferMemorySize)
 	for _, replica := range replicas {
-		replica.requireRowsAfter(0)
+		replica.RequireRowsAfter(0)
 	}
 }
 
 func TestRelayRefusesAReplicaWithAnotherHistory(t *testing.T) {
 	t.Parallel()
 	cluster, replicas := startRelayedReplicas(t)
-	replicas[0].requireRowsAfter(0)
-	after, _ := replicas[0].client.readAhead.Load().router.tail.Get()
+	replicas[0].RequireRowsAfter(0)
+	after := replicas[0].client.GetBufferedPoint()
 	after.Cursor.XID++
-	err := replicas[0].client.handleRelayFollow(cluster.ctx, relayFollowRequest{Epoch: 1, After: after}, nil)
-	require.Equal(t, codeDiverged, rpc.GetCode(err))
+	err := replicas[0].client.RelayAfter(cluster.Ctx, after)
+	require.Equal(t, protocol.CodeDiverged, rpc.GetCode(err))
 }
 
 func TestRelayedReplicasResyncAfterTheBufferedRestOfAGeneration(t *testing.T) {
 	t.Parallel()
 	cluster, replicas := startRelayedReplicas(t)
 	replicas[0].setBlocked(true)
-	for range 2 * stageQueueSize {
-		cluster.insertRows(100)
-		replicas[1].requireRowsAfter(0)
+	for range 2 * changelog.BatchQueueSize {
+		cluster.InsertRows(100)
+		replicas[1].RequireRowsAfter(0)
 	}
-	cluster.stopStores()
-	cluster.waitUntil("the slot is dropped", func() bool {
-		return pgtest.QueryValue[bool](t, cluster.getPrimaryDSN(),
+	cluster.stopStore()
+	cluster.WaitUntil("the slot is dropped", func() bool {
+		return pgtest.QueryValue[bool](t, cluster.GetPrimaryDSN(),
 			"SELECT count(pg_drop_replication_slot(slot_name)) > 0 FROM pg_replication_slots WHERE NOT active")
 	})
-	cluster.startStore(firstStore)
+	cluster.startStore()
 	for _, index := range []int{2, 1, 0} {
 		replicas[index].setBlocked(false)
-		require.EqualValues(t, 2, replicas[index].requireResync().Generation)
-		record, _ := replicas[index].record.Get()
-		require.Len(t, record.ids, cluster.rowCount)
+		require.EqualValues(t, 2, replicas[index].RequireResync().Generation)
+		record, _ := replicas[index].Record.Get()
+		require.Len(t, record.Ids, cluster.RowCount)
 	}
 }

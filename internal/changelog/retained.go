@@ -10,15 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"lagproof.dev/lagproof/internal/changelog/preview"
+	"lagproof.dev/lagproof/internal/changelog/protocol"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/platform/rpc"
-)
-
-// Endpoints of an agent. They answer like describeEndpoint and followEndpoint, from its retainedLog.
-const (
-	describeRetainedEndpoint rpc.Endpoint[describeRequest, description] = "/log/retained/describe"
-	followRetainedEndpoint   rpc.StreamEndpoint[followRequest]          = "/log/retained/follow"
 )
 
 const retainedLogRetryDelay = 5 * time.Second
@@ -35,21 +29,21 @@ type retainedLog struct {
 // RegisterRetainedLog serves the blocks that FollowAndRetain keeps or has read ahead.
 func (c *Client) RegisterRetainedLog() {
 	c.registerRelay()
-	describeRetainedEndpoint.Handle(c.env.Server, func(context.Context, describeRequest) (description, error) {
+	protocol.DescribeRetainedEndpoint.Handle(c.env.Server, func(context.Context, protocol.DescribeRequest) (protocol.Description, error) {
 		log, err := c.retained.openLog()
 		if err != nil {
-			return description{}, err
+			return protocol.Description{}, err
 		}
 		// Blocks move from the buffer to the log, so reading the buffer first misses none.
 		var ranges []segment.Range
 		if current := c.readAhead.Load(); current != nil {
 			ranges = current.buffer.getCompleteRanges()
 		}
-		return description{
-			Head: c.witness.getLatest(), Tail: log.GetTail(), Ranges: append(log.GetRanges(), ranges...),
+		return protocol.Description{
+			Head: c.Witness.GetLatest(), Tail: log.GetTail(), Ranges: append(log.GetRanges(), ranges...),
 		}, nil
 	})
-	followRetainedEndpoint.Handle(c.env.Server, c.sendRetainedBlocks)
+	protocol.FollowRetainedEndpoint.Handle(c.env.Server, c.sendRetainedBlocks)
 }
 
 func (r *retainedLog) getMaxSize() int64 {
@@ -61,12 +55,12 @@ func (r *retainedLog) openLog() (_ *segment.Log, err error) {
 	defer r.mutex.Unlock()
 	if r.log == nil {
 		directory := filepath.Join(r.env.Node.DataDirectory, "retained-log")
-		r.log, err = segment.Open(directory, min(maxSegmentSize, r.getMaxSize()/minSegmentsPerLog))
+		r.log, err = segment.Open(directory, segment.ChooseSegmentSize(r.getMaxSize()))
 	}
 	return r.log, err
 }
 
-func (c *Client) sendRetainedBlocks(ctx context.Context, request followRequest, send func([]byte) error) error {
+func (c *Client) sendRetainedBlocks(ctx context.Context, request protocol.FollowRequest, send func([]byte) error) error {
 	log, err := c.retained.openLog()
 	if err != nil {
 		return err
@@ -107,7 +101,7 @@ type retainedWriter struct {
 }
 
 func (r *retainedLog) newWriter() *retainedWriter {
-	return &retainedWriter{retainedLog: r, deletion: rate.Sometimes{Interval: retentionInterval}}
+	return &retainedWriter{retainedLog: r, deletion: rate.Sometimes{Interval: time.Second}}
 }
 
 func (w *retainedWriter) retainBlock(block segment.Block) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"lagproof.dev/lagproof/internal/changelog/protocol"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -164,7 +165,7 @@ func (r *router) pollRelay(ctx context.Context, relay config.Node, latest *host.
 func (r *router) pollStore(ctx context.Context, store config.Node, latest *host.Watched[routeSample]) {
 	pollUntilDone(ctx, func() error {
 		tail, _ := r.tail.Get()
-		response, err := describeEndpoint.Call(ctx, r.client.env.Client, store, describeRequest{After: tail})
+		response, err := protocol.DescribeEndpoint.Call(ctx, r.client.env.Client, store, protocol.DescribeRequest{After: tail})
 		latest.Update(func(sample *routeSample) { sample.head = max(sample.head, response.Head.Position) })
 		return err
 	})

@@ -1,10 +1,7 @@
 package changelog
 
 import (
-	"errors"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/segment"
@@ -19,7 +16,7 @@ type Head struct {
 	CommitTime time.Time `json:"commit_time,omitzero"`
 }
 
-func newHead(point segment.Point) Head {
+func NewHead(point segment.Point) Head {
 	head := Head{Generation: point.Generation, Epoch: point.Epoch, Position: point.Position}
 	if point.Cursor.XID != 0 {
 		head.CommitTime = time.UnixMicro(point.Cursor.CommitMicroseconds)
@@ -48,51 +45,18 @@ type Status struct {
 	LossyFailoverTime time.Time `json:"lossy_failover_time,omitzero"`
 }
 
-// GetStatus returns the current Status.
-func (s *Service) GetStatus() Status {
-	state, maxSize := s.getState(), s.getSizeLimit()
-	status := Status{
-		Role: state.role, Slot: s.slotName, Head: newHead(state.head), OldestPosition: state.head.Position,
-		SizeBytes: s.log.GetSize(), MaxSizeBytes: maxSize,
-		RetentionSecondsLeft: s.retention.estimateSecondsLeft(maxSize),
-		IsMirrorStale:        state.isExtending && len(s.peers) > 0 && !state.isMirrorInSync,
-		LossyFailoverTime:    s.failovers.getLossyFailoverTime(),
-	}
-	if ranges := s.log.GetRanges(); len(ranges) > 0 {
-		status.OldestPosition = ranges[0].After
-	}
-	if startTime := s.standbyWaitStart.Load(); startTime != nil {
-		status.StandbyWaitSeconds = time.Since(*startTime).Seconds()
-	}
-	if state.lastError != nil {
-		status.LastError = state.lastError.Error()
-	}
-	return status
-}
+// Role is what a store is doing.
+type Role string
 
-func (s *Service) registerMetrics() (err error) {
-	registerGauge := func(name, help string, getValue func(Status) float64) {
-		options := prometheus.GaugeOpts{Name: name, Help: help}
-		err = errors.Join(
-			err,
-			s.env.Metrics.Register(prometheus.NewGaugeFunc(options, func() float64 { return getValue(s.GetStatus()) })),
-		)
-	}
-	indicators := map[bool]float64{true: 1}
-	registerGauge("lagproof_log_position", "Last position that the log store serves.",
-		func(status Status) float64 { return float64(status.Position) })
-	registerGauge("lagproof_log_generation", "Generation of the change log; it increases when the slot is lost.",
-		func(status Status) float64 { return float64(status.Generation) })
-	registerGauge("lagproof_log_size_bytes", "Size of the log store's segments.",
-		func(status Status) float64 { return float64(status.SizeBytes) })
-	registerGauge("lagproof_log_max_size_bytes", "Retention cap of the log store.",
-		func(status Status) float64 { return float64(status.MaxSizeBytes) })
-	registerGauge("lagproof_log_leader", "1 if the log store reads the slot.",
-		func(status Status) float64 { return indicators[status.Role == RoleLeader] })
-	registerGauge("lagproof_log_mirror_stale", "1 if the leader serves the log without its mirror.",
-		func(status Status) float64 { return indicators[status.IsMirrorStale] })
-	registerGauge("lagproof_log_standby_wait_seconds", "Time that the next transaction has waited for the "+
-		"synchronous standby.",
-		func(status Status) float64 { return status.StandbyWaitSeconds })
-	return err
-}
+// Roles.
+const (
+	// RoleIdle only serves existing segments: the site is neither primary nor the target of a cutover.
+	RoleIdle Role = "idle"
+	// RoleMirror copies the leader's log and takes over when the lease is free.
+	RoleMirror Role = "mirror"
+	// RoleLeader holds the lease and reads the slot.
+	RoleLeader Role = "leader"
+)
+
+// LossyFailoverEffect completes each message about Status.LossyFailoverTime.
+const LossyFailoverEffect = "a direct client may have lost a commit whose wait for the standby was cancelled or skipped"

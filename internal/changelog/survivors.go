@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/protocol"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -19,19 +20,19 @@ import (
 const SurvivorTimeout = 2 * time.Second
 
 // promotionStride exceeds the positions that an isolated primary can assign, even through dozens of generations.
-const promotionStride = 100 * generationStride
+const promotionStride = 100 * protocol.GenerationStride
 
 // promotionGenerationCount is the number of generations that fit into promotionStride. A promotion skips them, because
 // a replica that followed the isolated primary would otherwise seem to be ahead of the new one.
-const promotionGenerationCount = uint64(promotionStride / (2 * generationStride))
+const promotionGenerationCount = uint64(promotionStride / (2 * protocol.GenerationStride))
 
 var errNoSurvivingSource = errors.New("no surviving node holds the next change")
 
 // survivingSource is a node that can provide part of the log of a lost primary.
 type survivingSource struct {
 	node     config.Node
-	describe rpc.Endpoint[describeRequest, description]
-	follow   rpc.StreamEndpoint[followRequest]
+	describe rpc.Endpoint[protocol.DescribeRequest, protocol.Description]
+	follow   rpc.StreamEndpoint[protocol.FollowRequest]
 	ranges   []segment.Range
 }
 
@@ -43,12 +44,12 @@ func describeSources(
 ) <-chan survivingSource {
 	var sources []survivingSource
 	for _, store := range configuration.SelectNodes(config.RoleLogStore, shard, lostSite) {
-		sources = append(sources, survivingSource{node: store, describe: describeEndpoint, follow: followEndpoint})
+		sources = append(sources, survivingSource{node: store, describe: protocol.DescribeEndpoint, follow: protocol.FollowEndpoint})
 	}
 	for _, agent := range configuration.SelectNodes(config.RoleAgent, shard, "") {
 		if agent.Site != lostSite && slices.Contains(sites, agent.Site) {
 			sources = append(sources, survivingSource{
-				node: agent, describe: describeRetainedEndpoint, follow: followRetainedEndpoint,
+				node: agent, describe: protocol.DescribeRetainedEndpoint, follow: protocol.FollowRetainedEndpoint,
 			})
 		}
 	}
@@ -60,7 +61,7 @@ func describeSources(
 		var calls sync.WaitGroup
 		for _, source := range sources {
 			calls.Go(func() {
-				if described, err := source.describe.Call(ctx, client, source.node, describeRequest{}); err == nil {
+				if described, err := source.describe.Call(ctx, client, source.node, protocol.DescribeRequest{}); err == nil {
 					source.ranges = described.Ranges
 					answers <- source
 				}
@@ -103,7 +104,7 @@ func (l SurvivingLog) PlanGeneration(known []segment.Point) (generation uint64, 
 	for _, storedRange := range l {
 		known = append(known, segment.Point{Generation: storedRange.Generation, Position: storedRange.Through})
 	}
-	generation, start = planGeneration(known...)
+	generation, start = protocol.PlanGeneration(known...)
 	return generation + promotionGenerationCount, (start/promotionStride + 2) * promotionStride
 }
 
@@ -155,11 +156,11 @@ func (f *follower) fetchFromSurvivor(
 	ctx context.Context, sites []string, lostSite string, finalPosition change.Position,
 ) error {
 	for source := range describeSources(ctx, f.env.Config, f.env.Client, f.shard, sites, lostSite) {
-		if !(description{Ranges: source.ranges}).hasNext(f.after) {
+		if !(protocol.Description{Ranges: source.ranges}).HasNext(f.after) {
 			continue
 		}
-		request := followRequest{After: f.after, Through: finalPosition, IncludesUnserved: true}
-		return source.follow.Receive(ctx, f.env.Client, source.node, request, newBlockParser(func(block segment.Block) error {
+		request := protocol.FollowRequest{After: f.after, Through: finalPosition, IncludesUnserved: true}
+		return source.follow.Receive(ctx, f.env.Client, source.node, request, protocol.NewBlockParser(func(block segment.Block) error {
 			return f.acceptBlock(ctx, source.node, block)
 		}))
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/lostchange"
 	"lagproof.dev/lagproof/internal/cutover"
 )
 
@@ -51,7 +51,7 @@ func exportLostChanges(command *cobra.Command, session *session, shardName strin
 		}
 	}
 	if isAbandoned {
-		sites, epoch = state.Sites, changelog.AbandonedEpoch
+		sites, epoch = state.Sites, lostchange.AbandonedEpoch
 	} else if len(sites) == 0 {
 		return exitErrorf(exitRefused, "no such promotion is recorded; see lagproof audit")
 	}

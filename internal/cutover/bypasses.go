@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/lostchange"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -42,7 +42,7 @@ func waitUntilNothingBypasses(ctx context.Context, querier postgres.Querier) err
 
 // savePreparedTransactions only logs a failure, because they could commit until endBypasses, which logs them too.
 func (r *Resolver) savePreparedTransactions(ctx context.Context, lostEpoch uint64) {
-	if err := changelog.SavePreparedTransactions(ctx, r.pool, r.environment.Node, lostEpoch); err != nil {
+	if err := lostchange.SavePreparedTransactions(ctx, r.pool, r.environment.Node, lostEpoch); err != nil {
 		r.environment.Logger.Error("lagproof lost-changes will omit the prepared transactions", "error", err)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/lostchange"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -19,7 +19,7 @@ import (
 	"lagproof.dev/lagproof/internal/topology"
 )
 
-// LostChangesEndpoint streams the JSON of each changelog.LostChange of an epoch, in order. It ends with an error if
+// LostChangesEndpoint streams the JSON of each lostchange.Change of an epoch, in order. It ends with an error if
 // they have not been saved, or not all of them.
 const LostChangesEndpoint rpc.StreamEndpoint[uint64] = "/cutover/lost-changes"
 
@@ -79,7 +79,7 @@ func (p *Participant) sendLostChanges(ctx context.Context, epoch uint64, send fu
 	err = connection.QueryRow(
 		ctx, "SELECT incomplete_reason FROM lagproof.lost_epoch WHERE epoch = $1", epoch,
 	).Scan(&incompleteReason)
-	if isAbsent := errors.Is(err, pgx.ErrNoRows); isAbsent && epoch != changelog.AbandonedEpoch {
+	if isAbsent := errors.Is(err, pgx.ErrNoRows); isAbsent && epoch != lostchange.AbandonedEpoch {
 		return rpc.Errorf(rpc.CodeUnavailable,
 			"the changes of epoch %d have not been saved yet; start the site's log stores, and see lagproof status",
 			epoch)

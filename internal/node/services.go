@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/logstore"
 	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/standbyslot"
 	"lagproof.dev/lagproof/internal/config"
@@ -90,7 +91,7 @@ func (s *serviceSet) addCoordinator() {
 }
 
 func (s *serviceSet) addLogStore() {
-	store := addService(s, withArgument(changelog.New, recovery.Handler(rollforward.New(s.environment))))
+	store := addService(s, withArgument(logstore.New, recovery.Handler(rollforward.New(s.environment))))
 	if !s.environment.Node.HasRole(config.RoleAgent) {
 		addService(s, cutover.NewResolver)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/logstore"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -37,7 +38,7 @@ type testCluster struct {
 	source  *testSite
 	targets []*testSite
 
-	logStore     *changelog.Service
+	logStore     *logstore.Service
 	stopLogStore func()
 }
 
@@ -90,7 +91,7 @@ func (c *testCluster) startMigration() {
 		site.startService(c.t)
 	}
 	var err error
-	c.logStore, err = changelog.New(c.source.env, rollforward.New(c.source.env))
+	c.logStore, err = logstore.New(c.source.env, rollforward.New(c.source.env))
 	require.NoError(c.t, err)
 	c.stopLogStore = hosttest.Start(c.t, c.logStore.Run)
 	_, err = schema.InstallEndpoint.Call(c.t.Context(), c.source.env.Client, c.source.env.Node, rpc.Empty{})

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/changelog/lostchange"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/test/harness"
 	"lagproof.dev/lagproof/test/oracle"
@@ -109,7 +109,7 @@ func TestKeptPointInTimeRestoreRecordsEveryLaterChange(t *testing.T) {
 
 	var changes []string
 	for line := range strings.Lines(restored.requireExit(harness.ExitSuccess, "lost-changes", "--abandoned").Stdout) {
-		var lost changelog.LostChange
+		var lost lostchange.Change
 		require.NoError(t, json.Unmarshal([]byte(line), &lost))
 		changes = append(changes, lost.Operation+" "+*cmp.Or(lost.New["id"], lost.Old["id"], new("-")))
 	}

@@ -14,6 +14,17 @@ import (
 	"lagproof.dev/lagproof/internal/platform/statefile"
 )
 
+const (
+	maxSegmentSize = 64 << 20
+	// minSegmentsPerLog keeps the retention cap accurate when it is small.
+	minSegmentsPerLog = 16
+)
+
+// ChooseSegmentSize returns the argument of Open for a log that is limited to maxLogSize bytes.
+func ChooseSegmentSize(maxLogSize int64) int64 {
+	return min(maxSegmentSize, maxLogSize/minSegmentsPerLog)
+}
+
 // Range is the positions (After, Through] of one generation.
 type Range struct {
 	Generation uint64          `json:"generation"`
