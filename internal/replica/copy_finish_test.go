@@ -133,3 +133,38 @@ func TestNewPartitionedIndexTakesNoIndexThatWasBuiltEarly(t *testing.T) {
 	cluster.requireExactReplication()
 	cluster.requireEqualSchemas()
 }
+
+func TestAlteringALoadingTableBuildsNoDeferredIndex(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, `
+		CREATE SCHEMA archive;
+		CREATE TABLE reading (id int, day int, code int NOT NULL, unit int, padding text, PRIMARY KEY (id, day), UNIQUE (code, day))
+			PARTITION BY LIST (day);
+		CREATE INDEX by_code ON reading (code); CREATE INDEX by_unit ON reading (unit); CREATE INDEX by_day ON reading (day);
+		CREATE TABLE reading_0 PARTITION OF reading FOR VALUES IN (0); CREATE TABLE reading_1 PARTITION OF reading FOR VALUES IN (1);
+		CREATE TABLE bill (id int PRIMARY KEY, code int CONSTRAINT unique_code UNIQUE, total int CONSTRAINT unique_total UNIQUE, padding text);
+		CREATE INDEX by_sum ON bill ((code + total)); COMMENT ON INDEX by_sum IS 'kept';
+		INSERT INTO reading SELECT n, n % 2, n, n, repeat('x', 1000) FROM generate_series(1, 20000) AS n;
+		INSERT INTO bill SELECT n, n, n, repeat('x', 1000) FROM generate_series(1, 10000) AS n`)
+	target := cluster.targets[0]
+	cluster.useShortRounds()
+	cluster.setCopyRate(100_000)
+	cluster.startMigration()
+	target.waitForCopiedRows(t, 1)
+	for _, statement := range []string{
+		"CREATE TABLE reading_2 PARTITION OF reading FOR VALUES IN (2)", "ALTER TABLE reading RENAME code TO serial",
+		"ALTER TABLE reading ALTER serial DROP NOT NULL", "ALTER TABLE reading DROP unit", "ALTER INDEX by_code RENAME TO by_serial",
+		"DROP INDEX by_day", "ALTER TABLE reading DETACH PARTITION reading_0", "ALTER TABLE reading_0 SET SCHEMA archive",
+		"ALTER TABLE bill RENAME TO invoice", "ALTER TABLE invoice RENAME CONSTRAINT unique_code TO one_code",
+		"ALTER TABLE invoice DROP CONSTRAINT unique_total", "ALTER INDEX by_sum RENAME TO sum_index", "ALTER TABLE invoice RENAME total TO amount",
+	} {
+		pgtest.Exec(t, cluster.source.DSN(), statement)
+	}
+	cluster.waitUntilApplied(t)
+	require.Empty(t, pgtest.QueryValue[[]string](t, target.DSN(), `SELECT ARRAY(SELECT indexrelid::regclass::text FROM pg_index
+		WHERE indrelid = ANY ('{archive.reading_0,reading_1,invoice}'::regclass[]) AND NOT indisprimary)`))
+	cluster.setCopyRate(0)
+	cluster.requireExactReplication()
+	cluster.requireEqualSchemas()
+	require.Zero(t, pgtest.QueryValue[int](t, target.DSN(), "SELECT count(*) FROM pg_index WHERE NOT indisvalid"))
+}

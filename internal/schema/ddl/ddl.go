@@ -39,6 +39,8 @@ var (
 	deferredSQL string
 	//go:embed sql/partial_copy.sql
 	partialCopySQL string
+	//go:embed sql/trial_replay.sql
+	trialReplaySQL string
 	//go:embed sql/side_effects.sql
 	sideEffectsSQL string
 	//go:embed sql/isolation.sql
@@ -91,7 +93,7 @@ func BuildInstallSQL() string {
 		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, rowSummariesSQL, generatedNamesSQL,
 		indexBuildsSQL, pendingIndexesSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL,
-		partialCopySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL,
+		partialCopySQL, trialReplaySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL,
 	}, "\n"))
 }
 

@@ -258,13 +258,36 @@ RETURNS SETOF oid LANGUAGE sql AS $function$
             OR captured_statement ~* '\mSCHEMA\M' AND lagproof.mentions_name(captured_statement, nspname))))
 $function$;
 
--- Creates the deferred objects that a captured statement may use, or whose recorded text it may invalidate. It raises the
--- violation of such an object if requires_all is true, or if the statement drops or renames something that its text names.
-CREATE OR REPLACE FUNCTION lagproof.create_affected_objects(command_tag text, captured_statement text, requires_all boolean)
-RETURNS void LANGUAGE plpgsql AS $function$
+-- Returns the tables with deferred objects that a captured statement may use, or whose recorded text it may invalidate.
+CREATE OR REPLACE FUNCTION lagproof.list_affected_tables(command_tag text, captured_statement text)
+RETURNS oid[] LANGUAGE plpgsql AS $function$
 DECLARE
     affects_any_table boolean := command_tag ~ '^(ALTER|DROP) ' AND command_tag !~ ' (TABLE|INDEX|VIEW|SEQUENCE|TRIGGER|POLICY)$'
         AND captured_statement ~* '\m(RENAME|CASCADE|SCHEMA|OWNED)\M';
+BEGIN
+    -- The name that PostgreSQL generates for an unnamed index depends on the existing indexes. A new partitioned index
+    -- would take an equal one that was built early and is not yet attached.
+    IF command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE') OR (command_tag = 'CREATE INDEX' AND captured_statement !~* '\mINDEX\s+ON\M'
+            AND (captured_statement ~* '\mON\s+ONLY\M' OR NOT EXISTS (
+                SELECT FROM pg_class WHERE CASE WHEN relkind = 'p' THEN lagproof.mentions_column(captured_statement, relname) END)))
+        OR captured_statement !~* '\m(RENAME|DROP|TYPE|SCHEMA|PARTITION|INHERITS?|LIKE|REFERENCES|INDEX|CONSTRAINT|UNIQUE|EXCLUDE|CHECK|CLUSTER)\M' THEN
+        RETURN '{}';
+    END IF;
+    RETURN ARRAY(
+        SELECT root_oid FROM lagproof.deferred_statement
+        WHERE affects_any_table OR lagproof.mentions_name(captured_statement, object_name)
+        UNION
+        SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND lagproof.mentions_name(captured_statement, relname)
+        UNION
+        -- A partitioned index can exist while those of its partitions are deferred.
+        SELECT indrelid FROM pg_index JOIN pg_class ON oid = indexrelid WHERE relkind = 'I' AND lagproof.mentions_name(captured_statement, relname));
+END $function$;
+
+-- Creates the deferred objects of list_affected_tables. It raises the violation of such an object if requires_all is true,
+-- or if the statement drops or renames something that its text names.
+CREATE OR REPLACE FUNCTION lagproof.create_affected_objects(command_tag text, captured_statement text, requires_all boolean)
+RETURNS void LANGUAGE plpgsql AS $function$
+DECLARE
     -- The words that follow the first DROP, RENAME or SET SCHEMA. Where no word does, the statement's own object is meant.
     removal_text text := CASE
         WHEN captured_statement ~* '\m(RENAME\s+TO|SET\s+SCHEMA)\M' THEN captured_statement
@@ -275,19 +298,10 @@ BEGIN
     PERFORM lagproof.relink_objects();
     required_oids := ARRAY(SELECT lagproof.list_tables_with_required_keys(command_tag, captured_statement));
     PERFORM lagproof.require_deferred_objects(required_oids) WHERE required_oids <> '{}';
-    -- The name that PostgreSQL generates for an unnamed index depends on the existing indexes. A new partitioned index
-    -- would take an equal one that was built early and is not yet attached.
-    IF command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE') OR (command_tag = 'CREATE INDEX' AND captured_statement !~* '\mINDEX\s+ON\M'
-            AND (captured_statement ~* '\mON\s+ONLY\M' OR NOT EXISTS (
-                SELECT FROM pg_class WHERE CASE WHEN relkind = 'p' THEN lagproof.mentions_column(captured_statement, relname) END)))
-        OR captured_statement !~* '\m(RENAME|DROP|TYPE|SCHEMA|PARTITION|INHERITS?|LIKE|REFERENCES|INDEX|CONSTRAINT|UNIQUE|EXCLUDE|CHECK|CLUSTER)\M' THEN
+    table_oids := lagproof.list_affected_tables(command_tag, captured_statement);
+    IF table_oids = '{}' THEN
         RETURN;
     END IF;
-    table_oids := ARRAY(
-        SELECT root_oid FROM lagproof.deferred_statement
-        WHERE affects_any_table OR lagproof.mentions_name(captured_statement, object_name)
-        UNION
-        SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND lagproof.mentions_name(captured_statement, relname));
     PERFORM lagproof.create_deferred_objects(table_oids);
     IF requires_all OR EXISTS (
         SELECT FROM lagproof.deferred_statement

@@ -96,6 +96,18 @@ EXCEPTION WHEN raise_exception OR integrity_constraint_violation OR syntax_error
     RETURN false;
 END $function$;
 
+-- Raises an error if no deferred statement will make an invalid partitioned index valid, which only ATTACH PARTITION does.
+CREATE OR REPLACE FUNCTION lagproof.require_attachable_indexes()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+    IF EXISTS (
+        SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE relkind = 'I' AND NOT indisvalid AND NOT EXISTS (
+            SELECT FROM lagproof.deferred_statement WHERE starts_with(statement, format('ALTER INDEX %s ATTACH ', oid::regclass)))
+    ) THEN
+        RAISE 'the statement needs the deferred objects';
+    END IF;
+END $function$;
+
 -- Replays DROP TABLE without CASCADE, and discards the deferred statements of the dropped tables instead of running them. It
 -- returns false, and changes nothing, for any other statement or if that could leave something invalid.
 CREATE OR REPLACE FUNCTION lagproof.drop_table_alone(payload jsonb)
@@ -107,13 +119,7 @@ BEGIN
     END IF;
     PERFORM lagproof.execute_captured_statement(payload);
     DELETE FROM lagproof.deferred_statement WHERE to_regclass(table_name) IS NULL;
-    -- Only ATTACH PARTITION makes a partitioned index valid.
-    IF EXISTS (
-        SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE relkind = 'I' AND NOT indisvalid AND NOT EXISTS (
-            SELECT FROM lagproof.deferred_statement WHERE starts_with(statement, format('ALTER INDEX %s ATTACH ', oid::regclass)))
-    ) THEN
-        RAISE 'the statement needs the deferred objects';
-    END IF;
+    PERFORM lagproof.require_attachable_indexes();
     RETURN true;
 EXCEPTION WHEN raise_exception OR syntax_error_or_access_rule_violation THEN
     RETURN false;
@@ -136,7 +142,7 @@ DECLARE
     is_executed boolean;
 BEGIN
     PERFORM lagproof.relink_objects();
-    is_executed := lagproof.add_partition_alone(payload) OR lagproof.drop_table_alone(payload);
+    is_executed := lagproof.add_partition_alone(payload) OR lagproof.drop_table_alone(payload) OR lagproof.replay_without_builds(payload);
     WHILE NOT is_executed LOOP
         has_created_objects := false;
         BEGIN
