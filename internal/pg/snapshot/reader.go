@@ -137,6 +137,16 @@ func (r *Reader) formatVerifiedClauses(tuples Range) string {
 		tuples.Start/TupleIDsPerPage, tuples.Start%TupleIDsPerPage, tuples.End/TupleIDsPerPage, tuples.End%TupleIDsPerPage)
 }
 
+// ReadLocations streams the rows whose ctid has one of the texts ctids.
+func (r *Reader) ReadLocations(ctx context.Context, ctids []string, handle RowHandler) error {
+	var input tablesql.InputRows
+	for _, ctid := range ctids {
+		input.AppendRow(change.NewText(ctid))
+	}
+	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE ctid = ANY ($1::text[]::tid[])", r.table.Name.SQL())
+	return r.readSelection(ctx, selection{clauses: clauses, parameters: input.GetParameters()}, handle)
+}
+
 // ReadKeys streams the rows that have one of keys, in no particular order. The table must have a key.
 func (r *Reader) ReadKeys(ctx context.Context, keys []Key, handle RowHandler) error {
 	if len(keys) == 0 {

@@ -7,72 +7,60 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 )
 
-// Gap collects what the WAL shows of the transactions that a change stream has lost. It is not safe for concurrent use.
+// Gap is what the WAL shows of the transactions that a change stream has lost.
 type Gap struct {
-	Horizon Horizon
 	// HasEveryCommit is true if the scan has read the WAL from the start of the gap to its end.
-	HasEveryCommit bool
+	HasEveryCommit bool `json:"has_every_commit"`
 	// Writes has those of the commits of the gap.
-	Writes TableWrites
-
-	// partialXIDs belong to the commits whose first writes the scan may lack.
-	partialXIDs RangeSet
-	// partialOIDs has the relations that those commits can have written unseen, unless lacksAnyWrite.
-	partialOIDs   []uint32
-	lacksAnyWrite bool
+	Writes TableWrites `json:"writes"`
+	// PartialXIDs belong to the commits whose first writes the scan may lack.
+	PartialXIDs RangeSet `json:"partial_xids"`
+	// PartialOIDs has the relations that those commits can have written unseen, unless LacksAnyWrite.
+	PartialOIDs   []uint32 `json:"partial_oids"`
+	LacksAnyWrite bool     `json:"lacks_any_write"`
 }
 
-// Scan reads the commits in [start, end) as the gap, as far as server has their WAL. It also passes to visit the earlier
-// commits that it reads on the way to the first writes of those.
-func (g *Gap) Scan(ctx context.Context, server *Server, start, end change.LSN, visit func(Commit)) error {
-	scanStart := min(g.Horizon.WALStart, start)
-	oldestLSN, err := server.FindOldestSegment(ctx, scanStart)
+// ScanGap reads the commits in [start, end), which follow horizon, as far as the server has their WAL. It passes to visit each
+// of them, and the earlier commits on the way from their first writes. The result is valid after an error too.
+func (s *Server) ScanGap(ctx context.Context, horizon Horizon, start, end change.LSN, visit func(Commit)) (*Gap, error) {
+	gap := &Gap{Writes: TableWrites{}}
+	scanStart := min(horizon.WALStart, start)
+	oldestLSN, err := s.FindOldestSegment(ctx, scanStart)
 	if err != nil {
-		return err
+		return gap, err
 	}
-	scanStart, g.Writes = max(scanStart, oldestLSN), TableWrites{}
-	collector := newCommitCollector(server)
-	if scanStart <= g.Horizon.WALStart {
-		collector.firstWholeXID = g.Horizon.OldestXID
-	} else if scanStart <= g.Horizon.InsertLSN {
-		collector.firstWholeXID = g.Horizon.NextXID
+	scanStart = max(scanStart, oldestLSN)
+	collector := newCommitCollector(s, gap, start, visit)
+	if scanStart <= horizon.InsertLSN {
+		collector.firstWholeXID, collector.lockedOIDs = horizon.NextXID, horizon.Open.LockedOIDs
 	}
-	err = collector.scan(ctx, scanStart, end, func(commit Commit) {
-		if visit(commit); commit.LSN >= start {
-			g.addCommit(commit, scanStart <= g.Horizon.InsertLSN && !collector.lacksOldKeys)
-		}
-	})
-	g.HasEveryCommit = err == nil && scanStart <= start
-	return err
-}
-
-// addCommit takes whether the scan has every write that follows the locks of the horizon.
-func (g *Gap) addCommit(commit Commit, hasWritesAfterHorizon bool) {
-	g.Writes.Add(commit.Writes)
-	g.partialXIDs = g.partialXIDs.add(commit.partialXIDs, compactXIDs)
-	if len(commit.partialXIDs) > 0 {
-		oids, isListed := g.Horizon.Open.LockedOIDs[commit.partialXIDs[0].Start]
-		g.partialOIDs = append(g.partialOIDs, oids...)
-		g.lacksAnyWrite = g.lacksAnyWrite || !isListed || !hasWritesAfterHorizon
+	if scanStart <= horizon.WALStart && horizon.OldestXID != 0 {
+		collector.firstWholeXID = horizon.OldestXID
 	}
+	err = collector.scan(ctx, scanStart, end)
+	gap.HasEveryCommit = err == nil && scanStart <= start
+	return gap, err
 }
 
 // IsComplete reports whether the scan has read every write of every transaction of the gap.
-func (g *Gap) IsComplete() bool { return g.HasEveryCommit && len(g.partialXIDs) == 0 }
+func (g *Gap) IsComplete() bool {
+	return g.HasEveryCommit && !g.LacksAnyWrite && len(g.PartialXIDs) == 0
+}
 
 // HasEveryWrite is IsComplete for the table with oid alone.
 func (g *Gap) HasEveryWrite(oid uint32) bool {
-	return g.HasEveryCommit && !g.lacksAnyWrite && !slices.Contains(g.partialOIDs, oid)
+	return g.HasEveryCommit && !g.LacksAnyWrite && !slices.Contains(g.PartialOIDs, oid)
 }
 
-// GetWriters returns the possible writers of the table with oid and fileNode, in a gap whose transactions precede nextXID.
-func (g *Gap) GetWriters(oid, fileNode uint32, nextXID uint64) Writers {
-	switch writes := g.Writes[fileNode]; {
-	case g.HasEveryWrite(oid):
-		return Writers{XIDs: compactXIDs(writes.xids), Blocks: compactBlocks(writes.blocks)}
-	case g.HasEveryCommit:
-		return Writers{XIDs: compactXIDs(slices.Concat(writes.xids, g.partialXIDs))}
-	default:
-		return g.Horizon.GetWriters(nextXID)
+// GetWriters returns the possible writers of the table with oid and fileNode. It needs HasEveryCommit.
+func (g *Gap) GetWriters(oid, fileNode uint32) Writers {
+	writes := g.Writes.Get(fileNode)
+	if !g.HasEveryWrite(oid) {
+		return Writers{XIDs: compactXIDs(slices.Concat(writes.XIDs, g.PartialXIDs))}
 	}
+	var blocks RangeSet
+	for _, location := range writes.Locations {
+		blocks = blocks.add(location.getBlock(), compactBlocks)
+	}
+	return Writers{XIDs: compactXIDs(writes.XIDs), Blocks: compactBlocks(blocks)}
 }

@@ -28,20 +28,19 @@ func TestGapSaysWhatItKnows(t *testing.T) {
 	getFileNode := func(name string) uint32 {
 		return pgtest.QueryValue[uint32](t, dsn, "SELECT pg_relation_filenode($1::text::regclass)", name)
 	}
-	scanGap := func(gap *walscan.Gap, start change.LSN) {
+	scanGap := func(horizon walscan.Horizon, start change.LSN) *walscan.Gap {
 		server, err := walscan.Open(ctx, database)
 		require.NoError(t, err)
-		require.NoError(t, gap.Scan(ctx, server, start, server.GetEnd(), func(walscan.Commit) {}))
+		gap, err := server.ScanGap(ctx, horizon, start, server.GetEnd(), func(walscan.Commit) {})
+		require.NoError(t, err)
+		return gap
 	}
-	newGap := func() (*walscan.Gap, change.LSN) {
-		start, xid := readLSN(), readXID()
-		return &walscan.Gap{Horizon: walscan.Horizon{WALStart: start, OldestXID: xid}}, start
-	}
+	newHorizon := func() walscan.Horizon { return walscan.Horizon{WALStart: readLSN(), OldestXID: readXID()} }
 
 	t.Run("only a writer of the table and its blocks explain a row", func(t *testing.T) {
 		pgtest.Exec(t, dsn, "CREATE TABLE item (id int PRIMARY KEY, note char(500))")
 		longConn := pgtest.Connect(t, dsn)
-		gap, _ := newGap()
+		horizon := newHorizon()
 		_, err := longConn.Exec(ctx, "BEGIN; INSERT INTO item SELECT generate_series(1, 100), ''")
 		require.NoError(t, err)
 		pgtest.Exec(t, dsn, "INSERT INTO item VALUES (101, '')")
@@ -49,9 +48,9 @@ func TestGapSaysWhatItKnows(t *testing.T) {
 		_, err = longConn.Exec(ctx, "SAVEPOINT a; INSERT INTO item VALUES (102, ''); COMMIT")
 		require.NoError(t, err)
 		unrelatedXID := readXID()
-		scanGap(gap, gapStart)
+		gap := scanGap(horizon, gapStart)
 		require.True(t, gap.IsComplete())
-		written := gap.GetWriters(0, getFileNode("item"), readXID()).FormatCondition()
+		written := gap.GetWriters(0, getFileNode("item")).FormatCondition()
 		require.Equal(t, []int{101}, pgtest.QueryValue[[]int](t, dsn,
 			fmt.Sprintf("SELECT ARRAY(SELECT id FROM item AS stored WHERE NOT (%s))", written)))
 		// A frozen row can have any xmin.
@@ -65,10 +64,10 @@ func TestGapSaysWhatItKnows(t *testing.T) {
 		longConn := pgtest.Connect(t, dsn)
 		_, err := longConn.Exec(ctx, "BEGIN; DELETE FROM item WHERE id = 1; SELECT pg_switch_wal()")
 		require.NoError(t, err)
-		gap, start := newGap()
+		horizon := newHorizon()
 		_, err = longConn.Exec(ctx, "COMMIT")
 		require.NoError(t, err)
-		scanGap(gap, start)
+		gap := scanGap(horizon, horizon.WALStart)
 		require.False(t, gap.IsComplete())
 	})
 
@@ -83,9 +82,9 @@ func TestGapSaysWhatItKnows(t *testing.T) {
 			expectedKeys = append(expectedKeys, change.AppendTuple(nil, values...))
 			return nil
 		}))
-		gap, start := newGap()
+		horizon := newHorizon()
 		pgtest.Exec(t, dsn, "DELETE FROM period")
-		scanGap(gap, start)
-		require.Equal(t, expectedKeys, gap.Writes[getFileNode("period")].DecodeKeys(table))
+		gap := scanGap(horizon, horizon.WALStart)
+		require.Equal(t, expectedKeys, gap.Writes.Get(getFileNode("period")).DecodeKeys(table))
 	})
 }

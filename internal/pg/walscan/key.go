@@ -104,7 +104,7 @@ func (w Writes) DecodeKeys(table *catalog.Table) (keys []change.Tuple) {
 }
 
 func (w Writes) needsConversion(values []change.Value) bool {
-	return w.hasOtherEncoding && slices.ContainsFunc(values, func(value change.Value) bool {
+	return w.HasOtherEncoding && slices.ContainsFunc(values, func(value change.Value) bool {
 		return bytes.ContainsFunc(value.Data, func(r rune) bool { return r > unicode.MaxASCII })
 	})
 }

@@ -19,23 +19,13 @@ type Range struct {
 // RangeSet is a set of 64-bit transaction IDs or of block numbers.
 type RangeSet []Range
 
-func newRangeSet(values ...uint64) (set RangeSet) {
-	for _, value := range values {
-		set = append(set, Range{value, value + 1})
+// add appends value to s, which it may modify. It calls compact to bound the length.
+func (s RangeSet) add(value uint64, compact func(RangeSet) RangeSet) RangeSet {
+	if last := len(s) - 1; last >= 0 && s[last].Start <= value && value <= s[last].End {
+		s[last].End = max(s[last].End, value+1)
+		return s
 	}
-	return set
-}
-
-// add appends other to s, which it may modify. It calls compact to bound the length.
-func (s RangeSet) add(other RangeSet, compact func(RangeSet) RangeSet) RangeSet {
-	for _, added := range other {
-		if last := len(s) - 1; last >= 0 && s[last].Start <= added.Start && added.Start <= s[last].End {
-			s[last].End = max(s[last].End, added.End)
-		} else {
-			s = append(s, added)
-		}
-	}
-	if len(s) > 4*maxRangeCount {
+	if s = append(s, Range{value, value + 1}); len(s) > 4*maxRangeCount {
 		return compact(s)
 	}
 	return s

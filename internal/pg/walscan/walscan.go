@@ -1,12 +1,13 @@
-// Package walscan reads from a server's physical WAL which rows its committed transactions inserted and
-// removed. That is the only evidence of a deletion once the logical slot is lost: in the heap, a deleted row
-// and a row that storage damage removed are equally absent.
+// Package walscan reads from a server's physical WAL which rows its committed transactions wrote and removed. That is the
+// only proof of a write once the logical slot is lost: in the heap, a deleted row and a row that storage damage removed are
+// equally absent.
 //
 // It uses the replication protocol, so it needs no extension, superuser or slot.
 package walscan
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -19,8 +20,12 @@ import (
 // ErrUnavailable reports WAL that the server has removed or does not send, or that cannot be parsed.
 var ErrUnavailable = errors.New("the WAL is not available")
 
-// maxOldKeyBytes limits the memory of one scan. Beyond it, removals are only counted.
-const maxOldKeyBytes = 256 << 20
+// The limits of the memory of one scan. Beyond the first, removals are only counted. Beyond the second, which is about two
+// minutes of 120,000 writes a second with their TOAST rows, the gap is incomplete.
+const (
+	maxOldKeyBytes   = 256 << 20
+	maxLocationCount = 32 << 20
+)
 
 // The record types, flags and sizes of PostgreSQL's heap, storage and transaction resource managers.
 const (
@@ -36,6 +41,8 @@ const (
 	heapUpdate       = 0x20
 	heapHOTUpdate    = 0x40
 	heapMultiInsert  = 0x50
+	heapIsNewPage    = 0x80
+	newOffsetOffset  = 12
 	heapFlagsOffset  = 7
 	deleteHeaderSize = 8
 	updateHeaderSize = 14
@@ -64,29 +71,44 @@ const (
 // postgresEpoch is the time from which PostgreSQL counts.
 var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// ScanCommits passes to visit, in order, each commit between the start of the page of start and end.
-func (s *Server) ScanCommits(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
-	return newCommitCollector(s).scan(ctx, start, end, visit)
+// openWrite is one change of a transaction that has not ended.
+type openWrite struct {
+	fileNode uint32
+	// rowIncrement is 1 for an insert and -1 for a delete.
+	rowIncrement         int8
+	isRemoval, isNewFile bool
+	// location is 0 if the change stores no row version.
+	location RowLocation
+	oldKey   []byte
 }
 
+// commitCollector adds the writes of the commits from gapStart on to gap.
 type commitCollector struct {
-	server *Server
-	visit  func(Commit)
-	// The scan has every write of the transactions from firstWholeXID on, unless lacksOldKeys.
+	server   *Server
+	gap      *Gap
+	gapStart change.LSN
+	visit    func(Commit)
+	// The scan has every write of the transactions from firstWholeXID on, unless lacksWrites.
 	firstWholeXID uint64
-	// lacksOldKeys is true once wal_level has been below logical.
-	lacksOldKeys bool
-	// openWrites is keyed by transaction or subtransaction.
-	openWrites  map[uint32]TableWrites
-	oldKeyBytes int
+	// lockedOIDs has, for some earlier ones, the relations that they can have written before the scan.
+	lockedOIDs map[uint64][]uint32
+	// lacksWrites is true once wal_level has been below logical, or the scan has exceeded maxLocationCount.
+	lacksWrites bool
+	// openWrites is keyed by transaction or subtransaction. spareLists are empty values for it.
+	openWrites map[uint32][]openWrite
+	spareLists [][]openWrite
+	// locationCount covers gap and openWrites.
+	oldKeyBytes, locationCount int
 }
 
-func newCommitCollector(server *Server) *commitCollector {
-	return &commitCollector{server: server, firstWholeXID: math.MaxUint64, openWrites: map[uint32]TableWrites{}}
+func newCommitCollector(server *Server, gap *Gap, gapStart change.LSN, visit func(Commit)) *commitCollector {
+	return &commitCollector{
+		server: server, gap: gap, gapStart: gapStart, visit: visit,
+		firstWholeXID: math.MaxUint64, openWrites: map[uint32][]openWrite{},
+	}
 }
 
-func (c *commitCollector) scan(ctx context.Context, start, end change.LSN, visit func(Commit)) error {
-	c.visit = visit
+func (c *commitCollector) scan(ctx context.Context, start, end change.LSN) error {
 	pages := &assembler{pageSize: change.LSN(c.server.pageSize), segmentSize: c.server.GetSegmentSize(), visit: c.addRecord}
 	pages.pageLSN = start - start%pages.pageSize
 	if err := c.server.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
@@ -100,33 +122,42 @@ func (c *commitCollector) addRecord(added record) error {
 	switch {
 	case added.manager == managerTransaction &&
 		(operation == transactionCommit || operation == transactionCommitPrepared):
-		c.visit(c.decodeCommit(added, data))
+		c.addCommit(added, data)
 	case added.manager == managerTransaction && operation == transactionAbort:
-		delete(c.openWrites, added.xid)
+		c.endTransaction(added.xid, false)
 	case added.manager == managerStandby && operation == standbyRunningTransactions:
 		data.readBytes(12) // the counts of transactions; the next ID follows
 		c.firstWholeXID = min(c.firstWholeXID, c.server.widenXID(data.readUint32()))
 	case added.manager == managerXLog && added.info&0xF0 == xlogParameterChange:
 		data.readBytes(20) // five limits; wal_level follows
-		c.lacksOldKeys = c.lacksOldKeys || data.readUint32() < walLevelLogical
+		c.lacksWrites = c.lacksWrites || data.readUint32() < walLevelLogical
 	case added.manager == managerStorage && operation == storageCreate:
 		data.readUint32() // tablespace
 		if databaseOID, fileNode := data.readUint32(), data.readUint32(); uint64(databaseOID) == c.server.databaseOID {
-			c.getOpenWrites(added.xid).addWrites(fileNode, Writes{IsNewFile: true})
+			c.addWrite(added.xid, openWrite{fileNode: fileNode, isNewFile: true})
 		}
 	case uint64(added.databaseOID) != c.server.databaseOID:
 	case added.manager == managerHeap && operation == heapInsert:
-		c.addWrites(added, Writes{NetRowCount: 1})
+		c.addInsert(added, data.readUint16())
 	case added.manager == managerHeap2 && operation == heapMultiInsert:
 		data.readUint16() // flags and padding
-		c.addWrites(added, Writes{NetRowCount: int64(data.readUint16())})
+		for index := range data.readUint16() {
+			offset := index + 1
+			if added.info&heapIsNewPage == 0 {
+				offset = data.readUint16()
+			}
+			c.addInsert(added, offset)
+		}
 	case added.manager == managerHeap && operation == heapDelete:
 		// The deletion of a speculative insert cancels that insert in the same way.
-		writes := c.readRemoval(data, deleteHeaderSize, deleteHasOldKey)
-		writes.NetRowCount = -1
-		c.addWrites(added, writes)
+		write, _ := c.readRemoval(added, data, deleteHeaderSize, deleteHasOldKey)
+		write.rowIncrement = -1
+		c.addWrite(added.xid, write)
 	case added.manager == managerHeap && (operation == heapUpdate || operation == heapHOTUpdate):
-		c.addWrites(added, c.readRemoval(data, updateHeaderSize, updateHasOldKey))
+		// The first block of the record has the new row.
+		write, header := c.readRemoval(added, data, updateHeaderSize, updateHasOldKey)
+		write.location = newRowLocation(added.firstBlock, binary.LittleEndian.Uint16(header[newOffsetOffset:]))
+		c.addWrite(added.xid, write)
 	}
 	if data.isTruncated {
 		return fmt.Errorf("%w: the record at %s is shorter than its type requires", ErrUnavailable, added.lsn)
@@ -134,41 +165,66 @@ func (c *commitCollector) addRecord(added record) error {
 	return nil
 }
 
-func (c *commitCollector) getOpenWrites(xid uint32) TableWrites {
-	if c.openWrites[xid] == nil {
-		c.openWrites[xid] = TableWrites{}
-	}
-	return c.openWrites[xid]
+func (c *commitCollector) addInsert(insert record, offset uint16) {
+	c.addWrite(insert.xid, openWrite{fileNode: insert.fileNode, rowIncrement: 1, location: newRowLocation(insert.firstBlock, offset)})
 }
 
-// addWrites relies on the first block of a record having the new row.
-func (c *commitCollector) addWrites(added record, writes Writes) {
-	writes.hasOtherEncoding = c.server.isUTF8 == 0
-	if writes.NetRowCount >= 0 {
-		writes.xids, writes.blocks = newRangeSet(c.server.widenXID(added.xid)), newRangeSet(uint64(added.firstBlock))
+func (c *commitCollector) addWrite(xid uint32, write openWrite) {
+	if c.locationCount++; c.locationCount > maxLocationCount {
+		c.lacksWrites = true
+		return
 	}
-	c.getOpenWrites(added.xid).addWrites(added.fileNode, writes)
+	writes, isOpen := c.openWrites[xid]
+	if last := len(c.spareLists) - 1; !isOpen && last >= 0 {
+		writes, c.spareLists = c.spareLists[last], c.spareLists[:last]
+	}
+	c.openWrites[xid] = append(writes, write)
 }
 
 // readRemoval reads a delete or an update. The old key or row, if it was logged, follows the header.
-func (c *commitCollector) readRemoval(data *decoder, headerSize int, oldKeyFlag uint8) Writes {
+func (c *commitCollector) readRemoval(removal record, data *decoder, headerSize int, oldKeyFlag uint8) (_ openWrite, header []byte) {
 	const sliceSize = 24
-	var writes Writes
-	flags := data.readBytes(headerSize)[heapFlagsOffset]
-	if len(data.data) > 0 {
-		writes.RemovedCount = 1
-	}
-	if flags&oldKeyFlag != 0 && c.oldKeyBytes < maxOldKeyBytes {
+	header = data.readBytes(headerSize)
+	write := openWrite{fileNode: removal.fileNode, isRemoval: len(data.data) > 0}
+	if header[heapFlagsOffset]&oldKeyFlag != 0 && c.oldKeyBytes < maxOldKeyBytes {
 		c.oldKeyBytes += len(data.data) + sliceSize
-		writes.OldKeys = [][]byte{slices.Clone(data.data)}
+		write.oldKey = slices.Clone(data.data)
 	}
-	return writes
+	return write, header
 }
 
-func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
-	commit := Commit{
-		LSN: committed.lsn, XID: committed.xid, Time: decodeTime(int64(data.readUint64())), Writes: TableWrites{},
+// endTransaction forgets the writes of a transaction or subtransaction, and adds them to the gap if isInGap.
+func (c *commitCollector) endTransaction(xid uint32, isInGap bool) {
+	writes, isOpen := c.openWrites[xid]
+	if !isOpen {
+		return
 	}
+	delete(c.openWrites, xid)
+	if c.spareLists = append(c.spareLists, writes[:0]); !isInGap {
+		c.locationCount -= len(writes)
+		return
+	}
+	for _, write := range writes {
+		sum := c.gap.Writes[write.fileNode]
+		if sum == nil {
+			sum = &Writes{HasOtherEncoding: c.server.isUTF8 == 0}
+			c.gap.Writes[write.fileNode] = sum
+		}
+		sum.NetRowCount, sum.IsNewFile = sum.NetRowCount+int64(write.rowIncrement), sum.IsNewFile || write.isNewFile
+		if write.isRemoval {
+			sum.RemovedCount++
+		}
+		if write.oldKey != nil {
+			sum.OldKeys = append(sum.OldKeys, write.oldKey)
+		}
+		if write.location != 0 {
+			sum.Locations, sum.XIDs = append(sum.Locations, write.location), sum.XIDs.add(c.server.widenXID(xid), compactXIDs)
+		}
+	}
+}
+
+func (c *commitCollector) addCommit(committed record, data *decoder) {
+	commit := Commit{LSN: committed.lsn, XID: committed.xid, Time: decodeTime(int64(data.readUint64()))}
 	var flags uint32
 	if committed.info&transactionHasFlags != 0 {
 		flags = data.readUint32()
@@ -195,19 +251,22 @@ func (c *commitCollector) decodeCommit(committed record, data *decoder) Commit {
 		readArray(commitHasInvalidations, 16)
 		commit.XID = data.readUint32()
 	}
-	xids := []uint32{commit.XID}
-	for len(subtransactions.data) > 0 {
-		xids = append(xids, subtransactions.readUint32())
+	isInGap, wideXID := commit.LSN >= c.gapStart, c.server.widenXID(commit.XID)
+	isPartial := isInGap && !isOfOtherDatabase && (c.lacksWrites || wideXID < c.firstWholeXID)
+	if isPartial {
+		oids, isListed := c.lockedOIDs[wideXID]
+		c.gap.PartialOIDs = append(c.gap.PartialOIDs, oids...)
+		c.gap.LacksAnyWrite = c.gap.LacksAnyWrite || !isListed || c.lacksWrites
 	}
-	isPartial := !isOfOtherDatabase && (c.lacksOldKeys || c.server.widenXID(commit.XID) < c.firstWholeXID)
-	for _, xid := range xids {
-		if isPartial {
-			commit.partialXIDs = append(commit.partialXIDs, newRangeSet(c.server.widenXID(xid))...)
+	for xid := commit.XID; ; xid = subtransactions.readUint32() {
+		if c.endTransaction(xid, isInGap); isPartial {
+			c.gap.PartialXIDs = c.gap.PartialXIDs.add(c.server.widenXID(xid), compactXIDs)
 		}
-		commit.Writes.Add(c.openWrites[xid])
-		delete(c.openWrites, xid)
+		if len(subtransactions.data) == 0 {
+			break
+		}
 	}
-	return commit
+	c.visit(commit)
 }
 
 func decodeTime(microseconds int64) time.Time {

@@ -42,7 +42,7 @@ var writeStatements = []string{
 	"ROLLBACK PREPARED 'b'",
 	"UPDATE item SET note = 'other' WHERE h BETWEEN 500 AND 509; UPDATE item SET h = 0 WHERE h = 1000",
 	"CALL add_items(3001, 3007)",
-	`COPY item FROM PROGRAM 'seq 20 | sed "s/.*/,1,b,1,00000000000000000000000000000000,epoch,epoch,g,&,epoch,x/"' (FORMAT csv)`,
+	`COPY item FROM PROGRAM 'seq 200 | sed "s/.*/,1,b,1,00000000000000000000000000000000,epoch,epoch,g,&,epoch,x/"' (FORMAT csv)`,
 }
 
 func TestScanReturnsTheCommittedWritesAndTheirKeys(t *testing.T) {
@@ -72,22 +72,25 @@ func TestScanReturnsTheCommittedWritesAndTheirKeys(t *testing.T) {
 
 			server, err := walscan.Open(t.Context(), postgres.Database{DSN: database.GetRoleDSN("reader", "secret")})
 			require.NoError(t, err)
-			total := walscan.TableWrites{}
-			require.NoError(t, server.ScanCommits(t.Context(), start, server.GetEnd(), func(commit walscan.Commit) {
-				if commit.LSN >= start {
-					total.Add(commit.Writes)
-				}
-			}))
-			writes := total[pgtest.QueryValue[uint32](t, dsn, "SELECT pg_relation_filenode('item')")]
-			require.EqualValues(t, -300+7+20, writes.NetRowCount)
+			gap, err := server.ScanGap(t.Context(), walscan.Horizon{WALStart: start}, start, server.GetEnd(), func(walscan.Commit) {})
+			require.NoError(t, err)
+			writes := gap.Writes.Get(pgtest.QueryValue[uint32](t, dsn, "SELECT pg_relation_filenode('item')"))
+			var ctids []string
+			for _, location := range writes.Locations {
+				ctids = append(ctids, location.String())
+			}
+			require.ElementsMatch(t, pgtest.QueryValue[[]string](t, dsn,
+				"SELECT array_agg(ctid::text) FROM item WHERE age(xmin) < (SELECT age(xmin) FROM item WHERE h = 2000)"), ctids)
+			require.EqualValues(t, -300+7+200, writes.NetRowCount)
 			require.EqualValues(t, 301, writes.RemovedCount)
 			require.ElementsMatch(t, expectedKeys, writes.DecodeKeys(table))
 
 			oldestLSN, err := server.FindOldestSegment(t.Context(), 0)
 			require.NoError(t, err)
 			require.Equal(t, start-start%server.GetSegmentSize(), oldestLSN)
-			err = server.ScanCommits(t.Context(), 0, server.GetEnd(), func(walscan.Commit) {})
-			require.ErrorIs(t, err, walscan.ErrUnavailable)
+			gap, err = server.ScanGap(t.Context(), walscan.Horizon{}, 0, server.GetEnd(), func(walscan.Commit) {})
+			require.NoError(t, err)
+			require.False(t, gap.HasEveryCommit)
 		})
 	}
 }

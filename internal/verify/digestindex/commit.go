@@ -73,7 +73,7 @@ func deleteReleased(db *pebble.DB, frozen *writeSet, firstSegment uint64) error 
 	}
 	garbageEnd := getSegmentKey(prefixGarbage, firstSegment)
 	err := scanRange(db, garbageEnd[:1], garbageEnd, func(key, _ []byte) (err error) {
-		for _, prefix := range []byte{prefixDefinition, prefixLeaves, prefixQueue} {
+		for _, prefix := range []byte{prefixDefinition, prefixLeaves, prefixMissed, prefixQueue} {
 			start := getTableKey(prefix, getFinalTableID(key))
 			err = errors.Join(err, deleteRange(start, getPrefixEnd(start)))
 		}

@@ -9,7 +9,8 @@ import (
 )
 
 // A gap is a stretch of the copy's WAL that the feed has lost. The index continues after it, as a witness of what the
-// rows were before. One pass of each table, the gap pass, gives each difference one of three answers:
+// rows were before. Unless the WAL lets it read only the MissedRows of a table, one pass, the gap pass, gives
+// each difference one of three answers:
 //
 //   - The gap's WAL has the write: the stored row is among Gap.Writers, the WAL names the absent key, or the table has
 //     exactly as many rows as the inserts and deletes leave. The index follows storage.
@@ -26,7 +27,7 @@ type Horizon = walscan.Horizon
 type Gap struct {
 	// OldestXID is the lowest ID that a transaction of the gap can have.
 	OldestXID uint32 `json:"OldestXID"`
-	// Writers is nil if an earlier release opened the gap. It may then have written each row from OldestXID on.
+	// Writers is nil if they are unknown. The gap may then have written each row from OldestXID on.
 	Writers *walscan.Writers `json:"possible_writers,omitempty"`
 	// HasEveryWrite is true if the WAL of each write of the table was read.
 	HasEveryWrite bool `json:"has_every_write,omitempty"`
@@ -51,24 +52,18 @@ func (g Gap) IsOpen() bool { return g.OldestXID != 0 }
 // GapEvidence is what is known about the transactions of a gap.
 type GapEvidence struct {
 	*walscan.Gap
+	// Horizon precedes them.
+	Horizon Horizon
 	// NextXID follows all of them.
 	NextXID uint64
 }
 
-// SkipGap moves the feed to cursor, and makes each table pending until its gap pass ends. The history of the
+// SkipGap moves the feed to cursor, and makes each table that the gap may have written pending. The history of the
 // server must contain every applied transaction. The owner must reopen the index, which ends the open scans.
 func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) error {
 	return x.updateResolved(func() error {
 		for _, t := range slices.Collect(maps.Values(x.trees.tables.byID)) {
-			// The file of a truncated table is unknown until the next checkpoint, so another TRUNCATE would not show.
-			// It may also have adopted the file of a TRUNCATE in the gap.
-			var err error
-			if t.IsBuilt && !t.AdoptsFileNode && !evidence.Writes[t.FileNode].IsNewFile {
-				err = x.writer.openGap(t, evidence)
-			} else {
-				x.catalog.dropTable(t)
-			}
-			if err != nil {
+			if err := x.skipTableGap(t, evidence); err != nil {
 				return err
 			}
 		}
@@ -78,30 +73,55 @@ func (x *Index) SkipGap(cursor Cursor, horizon Horizon, evidence GapEvidence) er
 	})
 }
 
-func (w *rowWriter) openGap(t *table, evidence GapEvidence) error {
-	w.trees.markDirty(t)
-	writes, writers := evidence.Writes[t.FileNode], evidence.GetWriters(t.Catalog.OID, t.FileNode, evidence.NextXID)
-	if !t.Gap.IsOpen() {
-		t.Gap = Gap{
-			OldestXID: max(1, uint32(evidence.Horizon.OldestXID)), Writers: &writers, ExpectedRowCount: t.Root.Count,
-			HasEveryWrite: true, CorrectionCount: t.CorrectionCount, SizeBytes: t.Pass.SizeBytes,
-		}
-	} else if t.Gap.Writers != nil {
-		t.Gap.Writers = new(t.Gap.Writers.Union(writers))
+func (x *Index) skipTableGap(t *table, evidence GapEvidence) error {
+	writes, hasEveryWrite := evidence.Writes.Get(t.FileNode), evidence.HasEveryWrite(t.Catalog.OID)
+	removedKeys, oldestXID := writes.DecodeKeys(t.Catalog), max(1, uint32(evidence.Horizon.OldestXID))
+	hasUnnamedRemovals := int64(len(removedKeys)) < writes.RemovedCount
+	// A change of a table without a key does not say which of several equal rows it affects.
+	needsPass := !hasEveryWrite || hasUnnamedRemovals || t.IsKeyless() && len(writes.Locations) > 0
+	// The file of a truncated table is unknown until the next checkpoint, so another TRUNCATE would not show.
+	// It may also have adopted the file of a TRUNCATE in the gap.
+	if t.AdoptsFileNode || writes.IsNewFile || !t.IsBuilt && (needsPass || t.Pass.LacksInserts || t.Pass.ReadsKeysOnly) {
+		x.catalog.dropTable(t)
+		return nil
 	}
-	t.Gap.NextXID = uint32(evidence.NextXID)
-	t.Gap.ExpectedRowCount += writes.NetRowCount
-	t.Gap.HasEveryWrite = t.Gap.HasEveryWrite && evidence.HasEveryWrite(t.Catalog.OID)
-	removedKeys := writes.DecodeKeys(t.Catalog)
-	t.Gap.HasUnnamedRemovals = t.Gap.HasUnnamedRemovals || int64(len(removedKeys)) < writes.RemovedCount
-	t.beginPass()
-	// A key that was inserted again has a new xmin, so the gap pass adds it.
+	x.trees.markDirty(t)
+	if needsPass || t.Gap.IsOpen() {
+		writers := evidence.Horizon.GetWriters(evidence.NextXID)
+		if evidence.HasEveryCommit {
+			writers = evidence.GetWriters(t.Catalog.OID, t.FileNode)
+		}
+		t.openGap(oldestXID, &writers)
+		t.Gap.NextXID, t.Gap.ExpectedRowCount = uint32(evidence.NextXID), t.Gap.ExpectedRowCount+writes.NetRowCount
+		t.Gap.HasEveryWrite, t.Gap.HasUnnamedRemovals = t.Gap.HasEveryWrite && hasEveryWrite, t.Gap.HasUnnamedRemovals || hasUnnamedRemovals
+	}
+	if needsPass {
+		t.beginPass()
+	} else {
+		x.writer.addMissedRows(t, writes.Locations, oldestXID)
+	}
+	// A key that was inserted again has a new row version, which adds it.
 	for keys := range slices.Chunk(removedKeys, keyBatchLength) {
-		if err := w.modifyRows(t, keys, func([]byte, *row) row { return row{} }); err != nil {
+		if err := x.writer.modifyRows(t, keys, func([]byte, *row) row { return row{} }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// openGap adds writers, which is nil for every transaction from oldestXID on, to the gap of the table.
+func (s *TableState) openGap(oldestXID uint32, writers *walscan.Writers) {
+	switch {
+	case !s.Gap.IsOpen():
+		s.Gap = Gap{
+			OldestXID: oldestXID, Writers: writers, ExpectedRowCount: s.Root.Count,
+			HasEveryWrite: true, CorrectionCount: s.CorrectionCount, SizeBytes: s.Pass.SizeBytes,
+		}
+	case s.Gap.Writers != nil && writers != nil:
+		s.Gap.Writers = new(s.Gap.Writers.Union(*writers))
+	default:
+		s.Gap.Writers = nil
+	}
 }
 
 // amendKeyedWrite adjusts a write of the feed to a table whose gap is open.

@@ -49,6 +49,8 @@ type Pass struct {
 	StartedAt time.Time `json:"StartedAt"`
 	// EndedAt is zero before StageEnded, and if an earlier release ended the pass.
 	EndedAt time.Time `json:"ended_at,omitzero"`
+	// PrecedesFailover is true if the pass began on another server, which the rows of this one may not have equalled.
+	PrecedesFailover bool `json:"precedes_failover,omitempty"`
 	// PageCount is the length of the heap, and SizeBytes includes TOAST.
 	PageCount uint32 `json:"PageCount"`
 	SizeBytes int64  `json:"SizeBytes"`
@@ -121,29 +123,10 @@ func (x *Index) BeginPass(id TableID) error {
 	})
 }
 
-// SetTimeline names the WAL timeline of the copy's server. After a failover the rows are on a disk that
-// no pass has read, so each table starts a new pass. A first pass continues, because a physical standby has the
-// same ctids; its start then precedes the server's, which makes the scrub repeat it. No Scan may be open.
-func (x *Index) SetTimeline(timeline string) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if timeline == x.state.Timeline {
-		return
-	}
-	x.state.Timeline = timeline
-	for _, t := range x.trees.tables.byID {
-		if t.IsBuilt {
-			x.trees.markDirty(t)
-			t.beginPass()
-			t.ScrubbedAt = time.Time{}
-		}
-	}
-}
-
 // SuspendTable makes a table pending, and voids its last pass, until the current or a later pass ends.
 func (x *Index) SuspendTable(id TableID, reason string) error {
 	return x.updateTable(id, func(t *table) error {
-		t.SuspensionReason, t.ScrubbedAt = reason, time.Time{}
+		t.SuspensionReason, t.ScrubbedAt, t.VoidedScrubbedAt = reason, time.Time{}, time.Time{}
 		return nil
 	})
 }
@@ -179,7 +162,7 @@ func (x *Index) EndPass(id TableID) (hasEnded bool, err error) {
 		}
 		// An unreadable page can hide a row that the index does not have.
 		t.Pass.Stage, t.Pass.EndedAt = StageEnded, time.Now()
-		if t.Pass.UnreadablePageCount == 0 && !t.Gap.IsOpen() {
+		if t.Pass.UnreadablePageCount == 0 && !t.Gap.IsOpen() && !t.Pass.PrecedesFailover {
 			t.ProvesOnlyLoad = t.ProvesOnlyLoad && !t.IsBuilt
 			t.IsBuilt, t.ScrubbedAt, t.SuspensionReason = true, t.Pass.StartedAt, ""
 			if t.DamagedCount == 0 && t.Pass.Number > t.DamageWritePass {

@@ -36,16 +36,21 @@ type scanSet struct {
 }
 
 // BeginScan must be called at once after readSnapshot is taken, and the Scan must be closed. It returns
-// ErrSnapshotTooOld if the index already has a transaction that readSnapshot lacks. For a keyless table,
-// which has one Scan at a time, it also begins a pass.
+// ErrSnapshotTooOld if the index already has a transaction that readSnapshot lacks, or the table HasMissedRows.
+// For a keyless table, which has one Scan at a time, it also begins a pass.
 func (x *Index) BeginScan(id TableID, readSnapshot snapshot.Snapshot) (*Scan, error) {
+	return x.beginScan(id, readSnapshot, false)
+}
+
+func (x *Index) beginScan(id TableID, readSnapshot snapshot.Snapshot, readsMissedRows bool) (*Scan, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	t := x.trees.tables.byID[id]
 	if t == nil {
 		return nil, ErrTableDropped
 	}
-	if !readQueue(&x.queue, func() bool { return x.queue.visibility.includesApplied(readSnapshot) }) {
+	if t.HasMissedRows() && !readsMissedRows ||
+		!readQueue(&x.queue, func() bool { return x.queue.visibility.includesApplied(readSnapshot) }) {
 		return nil, ErrSnapshotTooOld
 	}
 	if t.IsKeyless() {

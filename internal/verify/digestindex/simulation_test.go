@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -27,6 +28,10 @@ type simulatedRow struct {
 	xmin   uint32
 }
 
+func (r simulatedRow) getLocation() walscan.RowLocation {
+	return walscan.RowLocation(r.xmin<<16 | r.page)
+}
+
 // simulatedScan has read its rows and waits until the feed reaches barrier.
 type simulatedScan struct {
 	tableIndex int
@@ -40,10 +45,10 @@ type simulation struct {
 	*fixture
 	random *rand.Rand
 	// states[P][table] has the rows at position P, which transactions[P] produced.
-	states                 [][][]simulatedRow
-	transactions           [][]change.Change
-	scans                  []simulatedScan
-	checkedCount, gapCount int
+	states                                   [][][]simulatedRow
+	transactions                             [][]change.Change
+	scans                                    []simulatedScan
+	checkedCount, gapCount, missedBatchCount int
 }
 
 func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
@@ -52,6 +57,7 @@ func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			keyed := newTestTable("keyed", false)
+			keyed.Catalog.Columns[0].TypeOID, keyed.Catalog.Columns[0].IsVariableLength = pgtype.TextOID, true
 			if seed%2 == 1 {
 				keyed.Catalog.Columns = append(keyed.Catalog.Columns, catalog.Column{Name: "total", IsGenerated: true})
 			}
@@ -73,6 +79,7 @@ func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
 			}
 			require.Greater(t, s.checkedCount, 10)
 			require.Positive(t, s.gapCount)
+			require.Positive(t, s.missedBatchCount)
 			for _, table := range s.tables {
 				require.Zero(t, s.getTable(table).CorrectionCount, "the scrub corrected a healthy row")
 				require.Greater(t, s.getTable(table).Pass.Number, uint32(2))
@@ -108,7 +115,7 @@ func (s *simulation) runStep() {
 	case choice < 198:
 		s.checkRandomCheckpoint()
 	default:
-		if s.random.IntN(3) == 0 {
+		if s.random.IntN(2) == 0 {
 			s.skipGap()
 		}
 		s.closeIndex()
@@ -124,13 +131,28 @@ func (s *simulation) skipGap() {
 		s.commitTransaction()
 	}
 	position, head := s.getPosition(), s.getHead()
-	evidence := GapEvidence{NextXID: uint64(head + 1), Gap: &walscan.Gap{
-		Horizon: Horizon{OldestXID: uint64(position + 1)}, HasEveryCommit: true, Writes: walscan.TableWrites{},
-	}}
+	evidence := GapEvidence{
+		NextXID: uint64(head + 1), Horizon: Horizon{OldestXID: uint64(position + 1)},
+		Gap: &walscan.Gap{HasEveryCommit: true, Writes: walscan.TableWrites{}},
+	}
+	namesKeys := s.random.IntN(3) > 0
 	for index, table := range s.tables {
-		evidence.Writes[table.Fingerprint.FileNode] = walscan.Writes{
-			NetRowCount: int64(len(s.states[head][index]) - len(s.states[position][index])),
+		writes := &walscan.Writes{NetRowCount: int64(len(s.states[head][index]) - len(s.states[position][index]))}
+		for _, row := range s.states[head][index] {
+			if row.xmin > uint32(position) {
+				writes.Locations = append(writes.Locations, row.getLocation())
+			}
 		}
+		for _, lost := range slices.Concat(s.transactions[position+1:]...) {
+			if lost.Relation == table.relation && lost.Old != nil {
+				if writes.RemovedCount++; namesKeys {
+					// The header of a logged tuple is followed by a text with a header of one byte.
+					id := lost.Old.AppendValues(nil)[0].Data
+					writes.OldKeys = append(writes.OldKeys, append([]byte{0, 0, 0, 0, 23, byte(2*len(id) + 3)}, id...))
+				}
+			}
+		}
+		evidence.Writes[table.Fingerprint.FileNode] = writes
 	}
 	require.NoError(s, errors.Join(s.index.SkipGap(Cursor{Position: head}, Horizon{}, evidence), s.index.Flush()))
 	s.gapCount++
@@ -233,6 +255,25 @@ func (s *simulation) startScan(
 	return scan
 }
 
+// startMissedScan identifies the scan by pages.
+func (s *simulation) startMissedScan(tableIndex int, pages PageRange, batch MissedBatch) {
+	table := s.getTable(s.tables[tableIndex])
+	chunk, err := NewChunk(table)
+	require.NoError(s, err)
+	for _, row := range s.states[s.getHead()][tableIndex] {
+		if slices.Contains(batch.Locations, row.getLocation()) {
+			require.NoError(s, chunk.AddRow(newValues(row.values...)))
+		}
+	}
+	scan, err := s.index.BeginMissedScan(table.ID, newSnapshot(s.getHead()))
+	require.NoError(s, err)
+	s.scans = append(s.scans, simulatedScan{tableIndex: tableIndex, pages: pages, barrier: s.getHead(), finish: func() {
+		require.NoError(s, scan.MergeMissedRows(chunk, batch))
+		scan.Close()
+		s.missedBatchCount++
+	}})
+}
+
 func (s *simulation) advancePass(tableIndex int) {
 	table := s.getTable(s.tables[tableIndex])
 	isScanning := func(pages PageRange) bool {
@@ -254,6 +295,13 @@ func (s *simulation) advancePass(tableIndex int) {
 	}
 	var err error
 	switch {
+	case table.HasMissedRows():
+		err = s.index.ListMissedBatches(table.ID, func(batch MissedBatch) error {
+			if pages := (PageRange{Start: batch.number}); !isScanning(pages) {
+				s.startMissedScan(tableIndex, pages, batch)
+			}
+			return nil
+		})
 	case table.IsKeyless() && !isScanning(PageRange{}):
 		s.startScan(tableIndex, PageRange{}, func(simulatedRow) bool {
 			return true

@@ -105,10 +105,13 @@ type TableState struct {
 	// CorrectionCount is the number of times that a stored row differed from the index.
 	CorrectionCount int64 `json:"CorrectionCount"`
 
-	Pass Pass `json:"Pass"`
-	Gap  Gap  `json:"Gap"`
+	Pass   Pass       `json:"Pass"`
+	Gap    Gap        `json:"Gap"`
+	Missed MissedRows `json:"missed,omitzero"`
 	// ScrubbedAt is the start of the last pass that read every page of the current server, or zero.
 	ScrubbedAt time.Time `json:"ScrubbedAt"`
+	// VoidedScrubbedAt is the value that the last failover has taken from ScrubbedAt.
+	VoidedScrubbedAt time.Time `json:"voided_scrubbed_at,omitzero"`
 	// ProvesOnlyLoad is true until a second pass has read a table that an initial copy has loaded. The first is likely to find
 	// the pages in a cache.
 	ProvesOnlyLoad bool `json:"proves_only_load,omitempty"`
@@ -150,7 +153,7 @@ func (s *TableState) getPendingReason() string {
 		return s.SuspensionReason
 	case !s.IsBuilt:
 		return "its digest index is being built"
-	case s.Gap.IsOpen():
+	case s.Gap.IsOpen() || s.HasMissedRows():
 		return "the rows that were written in a gap of its feed are being read"
 	case s.QueuedCount > 0:
 		return fmt.Sprintf("%d of its rows must be read again", s.QueuedCount)
@@ -199,6 +202,9 @@ type table struct {
 func (t *table) amendKeyedWrite(write *keyedWrite) {
 	if t.Gap.IsOpen() {
 		t.Gap.amendKeyedWrite(write, t.Pass.Number)
+	}
+	if t.HasMissedRows() {
+		forgetKeptValues(write)
 	}
 	t.scans.recordKeyedWrite(write)
 }

@@ -1,14 +1,18 @@
 package hasher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
@@ -19,14 +23,24 @@ var (
 	errFragmentIsRead = errors.New("the first fragment has been read")
 )
 
-// skipLogGap continues the primary's index where the log resumes.
-func (f *feed) skipLogGap(ctx context.Context, gap *changelog.ResyncError) error {
-	var first *change.Transaction
-	err := f.service.logClient.Follow(ctx, gap.Position, gap.Generation, func(batch []*change.Transaction) error {
+// readFirstFragment returns the fragment of the log that follows position.
+func readFirstFragment(
+	ctx context.Context, client *changelog.Client, generation uint64, position change.Position,
+) (first *change.Transaction, err error) {
+	err = client.Follow(ctx, position, generation, func(batch []*change.Transaction) error {
 		first = batch[0]
 		return errFragmentIsRead
 	})
 	if !errors.Is(err, errFragmentIsRead) {
+		return nil, err
+	}
+	return first, nil
+}
+
+// skipLogGap continues the primary's index where the log resumes.
+func (f *feed) skipLogGap(ctx context.Context, gap *changelog.ResyncError) error {
+	first, err := readFirstFragment(ctx, f.service.logClient, gap.Generation, gap.Position)
+	if err != nil {
 		return err
 	}
 	if first.Epoch != f.cursor.Epoch {
@@ -63,12 +77,8 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 	if last.CommitLSN == 0 || last.CommitLSN > end || horizon.OldestXID == 0 || horizon.DatabaseOID != probe.databaseOID {
 		return fmt.Errorf("%w: %w", errRebuild, cause)
 	}
-	// The gap pass must see every transaction below probe.nextXID.
-	if err := capture.WaitForOpenTransactions(ctx, f.service.pool); err != nil {
-		return err
-	}
-	evidence := digestindex.GapEvidence{Gap: &walscan.Gap{Horizon: horizon}, NextXID: probe.nextXID}
-	isInHistory, walError := f.readGapWAL(ctx, end, evidence.Gap)
+	evidence := digestindex.GapEvidence{Gap: &walscan.Gap{}, Horizon: horizon, NextXID: probe.nextXID}
+	isInHistory, walError := f.readGapWAL(ctx, end, probe.snapshot, &evidence)
 	if walError != nil && !errors.Is(walError, walscan.ErrUnavailable) {
 		return walError
 	}
@@ -83,6 +93,15 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 	if !isInHistory {
 		return fmt.Errorf("%w: the server may lack its last transaction, at %s: %w", errRebuild, last.CommitLSN, cause)
 	}
+	if !evidence.HasEveryCommit {
+		// The reads that follow must see every transaction of the gap.
+		if err := capture.WaitForOpenTransactions(ctx, f.service.pool); err != nil {
+			return err
+		}
+	}
+	if !evidence.IsComplete() && f.hasLoggedCursor() {
+		evidence.Gap = cmp.Or(f.service.fetchRecordedGap(ctx, gapBounds{Last: last, End: end}), evidence.Gap)
+	}
 	f.service.env.Logger.Warn("the feed of the digest index has a gap; the rows that were written in it are read again",
 		"cause", cause.Error(), "is_wal_complete", evidence.IsComplete(), "wal_error", walError)
 	horizon.Timeline, horizon.ServerStartTime = probe.timelineID, probe.serverStartTime
@@ -95,7 +114,10 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 // readGapWAL adds to evidence the transactions that committed after the cursor and before end, as far as the server
 // has their WAL. It reports whether that WAL or the timeline history contains the cursor's transaction, and
 // returns errRebuild if the WAL proves that the server lacks it.
-func (f *feed) readGapWAL(ctx context.Context, end change.LSN, evidence *walscan.Gap) (isInHistory bool, err error) {
+// It waits for those that earlier, a snapshot, lacks to become visible.
+func (f *feed) readGapWAL(
+	ctx context.Context, end change.LSN, earlier snapshot.Snapshot, evidence *digestindex.GapEvidence,
+) (isInHistory bool, err error) {
 	server, err := walscan.Open(ctx, f.service.env.GetDatabase())
 	if err != nil {
 		return false, err
@@ -106,7 +128,11 @@ func (f *feed) readGapWAL(ctx context.Context, end change.LSN, evidence *walscan
 	if last.XID != 0 {
 		start++
 	}
-	err = evidence.Scan(ctx, server, start, end, func(commit walscan.Commit) {
+	var invisibleXIDs []change.XID
+	evidence.Gap, err = server.ScanGap(ctx, evidence.Horizon, start, end, func(commit walscan.Commit) {
+		if !earlier.IsVisible(change.XID(commit.XID)) {
+			invisibleXIDs = append(invisibleXIDs, change.XID(commit.XID))
+		}
 		// The decoded commit time can be that of a replication origin, so another time proves no absence.
 		hasLastXID = hasLastXID || commit.LSN == last.CommitLSN && commit.XID == last.XID
 		isInHistory = isInHistory ||
@@ -115,7 +141,20 @@ func (f *feed) readGapWAL(ctx context.Context, end change.LSN, evidence *walscan
 	if f.hasLoggedCursor() && evidence.HasEveryCommit && last.CommitLSN < end && !hasLastXID {
 		return false, fmt.Errorf("%w: the server's WAL lacks its last transaction, %d at %s", errRebuild, last.XID, last.CommitLSN)
 	}
-	return isInHistory, err
+	return isInHistory, cmp.Or(f.waitUntilVisible(ctx, invisibleXIDs), err)
+}
+
+// waitUntilVisible waits for committed transactions, which can still be waiting for the synchronous standby.
+func (f *feed) waitUntilVisible(ctx context.Context, xids []change.XID) error {
+	for len(xids) > 0 {
+		current, err := snapshot.ReadCurrent(ctx, f.service.pool)
+		if xids = slices.DeleteFunc(xids, current.IsVisible); err != nil || len(xids) > 0 {
+			if err := cmp.Or(err, host.Sleep(ctx, visibilityPollInterval)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // hasLoggedCursor reports whether the cursor names a transaction of the log, which unlike a slot outlives a restore.

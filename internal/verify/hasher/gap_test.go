@@ -23,11 +23,12 @@ func commitInsert(t *testing.T, dsn string) (cursor change.Cursor) {
 	xid := pgtest.QueryValue[uint32](t, dsn, "INSERT INTO sample VALUES (1) RETURNING xmin")
 	server, err := walscan.Open(t.Context(), postgres.Database{DSN: dsn})
 	require.NoError(t, err)
-	require.NoError(t, server.ScanCommits(t.Context(), change.LSN(start), server.GetEnd(), func(commit walscan.Commit) {
+	_, err = server.ScanGap(t.Context(), walscan.Horizon{WALStart: change.LSN(start)}, change.LSN(start), server.GetEnd(), func(commit walscan.Commit) {
 		if commit.XID == xid {
 			cursor = change.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: xid}
 		}
-	}))
+	})
+	require.NoError(t, err)
 	require.NotZero(t, cursor)
 	return cursor
 }

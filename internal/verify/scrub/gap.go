@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
@@ -14,6 +15,12 @@ import (
 
 // runGapPass finds the writes of the table that the feed has lost; see digestindex.Gap.
 func (s *tableScrubber) runGapPass(ctx context.Context) (err error) {
+	if s.table.IsKeyless() {
+		// Its pages are merged before the feed has passed their snapshot, so no later commit may have an old ID.
+		if err := capture.WaitForOpenTransactions(ctx, s.service.pool); err != nil {
+			return err
+		}
+	}
 	// The pass expects the index to have each row with an old xmin, also one that was committed after the gap.
 	if err := s.service.hasher.WaitUntilCurrent(ctx); err != nil {
 		return err

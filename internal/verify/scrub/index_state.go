@@ -128,7 +128,8 @@ func (s *indexState) replaceIndexes(definitions []indexDefinition, listedAt time
 
 // hasEvidence reports whether the index is known to have been intact, on the storage of server, within maxAge.
 func (r *indexRecord) hasEvidence(server serverStorage, maxAge time.Duration) bool {
-	return !r.IsDamaged && server.isCoveredBy(r.VerifiedAt) && time.Since(r.VerifiedAt) < maxAge
+	hasStandbyCheck := r.AccessMethod == "btree" && time.Since(server.AsStandby[r.TableOID].IndexesCheckedAt).Abs() < maxAge
+	return !r.IsDamaged && (hasStandbyCheck || server.isCoveredBy(r.VerifiedAt) && time.Since(r.VerifiedAt) < maxAge)
 }
 
 // awaitsAttempt exempts an index that was built after requestTime, or else frequent TRUNCATE could keep a request from

@@ -1,18 +1,14 @@
 package scrub
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -59,8 +55,10 @@ func (s *tableScrubber) readKeyedTable(ctx context.Context, requiredPass uint32)
 		return s.readBehindLoaders(ctx)
 	}
 	server, _ := s.service.server.Get()
-	isOutdated := pass.Number < requiredPass || server.Identity != "" && !server.isCoveredBy(pass.StartedAt)
-	if pass.Stage == digestindex.StageEnded || s.table.IsBuilt && isOutdated {
+	isOutdated := pass.Number < requiredPass || pass.PrecedesFailover ||
+		server.Identity != "" && !server.isCoveredBy(pass.StartedAt) && server.getComparisonTime(s.table).IsZero()
+	// A gap pass is no evidence about the storage, so it continues on any server.
+	if !s.table.Gap.IsOpen() && (pass.Stage == digestindex.StageEnded || s.table.IsBuilt && isOutdated) {
 		pass.Stage, err = digestindex.StageStarted, s.index.BeginPass(s.table.ID)
 	}
 	if err == nil && pass.Stage == digestindex.StageStarted {
@@ -82,7 +80,7 @@ func (s *tableScrubber) readKeyedTable(ctx context.Context, requiredPass uint32)
 		if hasEnded, err := s.index.EndPass(s.table.ID); hasEnded || err != nil {
 			return err
 		}
-		err = s.index.ListUnvisitedKeys(s.table.ID, func(keys []change.Tuple) error { return s.readKeys(ctx, keys) })
+		err = readConcurrently(ctx, s, s.index.ListUnvisitedKeys, s.readKeys)
 	}
 	return err
 }
@@ -96,18 +94,7 @@ func (s *tableScrubber) measurePages(ctx context.Context, querier postgres.Queri
 }
 
 func (s *tableScrubber) readQueuedKeys(ctx context.Context) error {
-	defer stage.Enter(ctx, stage.WaitOutput)()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(s.service.env.Config.Scrub.Workers)
-	err := s.index.ListQueuedKeys(s.table.ID, func(keys []change.Tuple) error {
-		group.Go(func() error {
-			ctx, worker := stage.StartWorker(ctx, stage.Scrub)
-			defer worker.Stop()
-			return s.readKeys(ctx, keys)
-		})
-		return ctx.Err()
-	})
-	return cmp.Or(group.Wait(), err)
+	return readConcurrently(ctx, s, s.index.ListQueuedKeys, s.readKeys)
 }
 
 func (s *tableScrubber) readKeys(ctx context.Context, keys []change.Tuple) error {

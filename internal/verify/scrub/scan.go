@@ -49,12 +49,16 @@ func (s *tableScrubber) tryScan(
 	ctx context.Context, read func(*scanReader) error, merge func(*digestindex.Scan) error,
 ) error {
 	var scan *digestindex.Scan
+	beginScan := s.index.BeginScan
+	if s.table.HasMissedRows() {
+		beginScan = s.index.BeginMissedScan
+	}
 	barrier := s.service.hasher.NewBarrier()
 	defer barrier.Close()
 	defer stage.Enter(ctx, stage.WaitDatabase)()
 	err := s.service.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		err := snapshot.Read(ctx, conn.Conn(), s.table.Catalog, func(reader *snapshot.Reader) (err error) {
-			if scan, err = s.index.BeginScan(s.table.ID, reader.Snapshot); err != nil {
+			if scan, err = beginScan(s.table.ID, reader.Snapshot); err != nil {
 				return err
 			}
 			reader.ChecksEncoding = true

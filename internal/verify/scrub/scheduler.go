@@ -34,7 +34,7 @@ const (
 type jobKind int
 
 const (
-	// jobQueue reads the queued keys of a table.
+	// jobQueue reads the missed rows or the queued keys of a table.
 	jobQueue jobKind = iota
 	// jobForeground is a pass that a verdict, a cutover or an operator is waiting for.
 	jobForeground
@@ -123,6 +123,7 @@ func (s *scheduler) schedule(ctx context.Context) time.Duration {
 	defer s.mutex.Unlock()
 	tables, hasCurrentCatalog := s.index.GetTables()
 	s.tableCount.Store(int64(len(tables)))
+	s.adoptStandbyEvidence(tables)
 	s.updateRequestsLocked(tables, hasCurrentCatalog)
 	s.measureRoundLocked(tables, s.index.IsFollowingLoad())
 	s.measureChangeRate(s.index.GetCursor().Position)
@@ -167,9 +168,14 @@ func (s *scheduler) startWaitingJobsLocked(ctx context.Context, kind jobKind) {
 
 func (s *scheduler) listJobsLocked(tables []digestindex.Table) (jobs [jobKindCount][]job) {
 	var selected [jobKindCount][]*digestindex.Table
+	server, _ := s.service.server.Get()
 	for index, table := range tables {
-		if table.IsBuilt && table.QueuedCount > 0 {
+		if table.IsBuilt && table.QueuedCount > 0 || table.HasMissedRows() {
 			selected[jobQueue] = append(selected[jobQueue], &tables[index])
+		}
+		// The identity of the server decides whether a voided pass must be repeated.
+		if table.HasMissedRows() || table.HasVoidedPass() && server.Identity == "" {
+			continue
 		}
 		// A loading table that TRUNCATE has emptied is indexed again after its load.
 		if table.IsBuilt && table.Pass.LacksInserts || s.share.awaitsCopy(table) && s.running[job{table.ID, jobForeground}] == nil {
@@ -198,7 +204,7 @@ func (s *scheduler) awaitsPassLocked(table digestindex.Table) bool {
 	server, _ := s.service.server.Get()
 	hasFailed := table.Pass.Stage == digestindex.StageEnded && table.Pass.UnreadablePageCount > 0 &&
 		server.isCoveredBy(table.Pass.StartedAt)
-	isOutdated := server.Identity != "" && !server.isCoveredBy(table.ScrubbedAt) && !hasFailed
+	isOutdated := server.Identity != "" && !server.isTableCovered(table) && !hasFailed
 	return table.Gap.IsOpen() || table.ScrubbedAt.IsZero() || isOutdated || s.getRequiredPassLocked(table.ID) > 0
 }
 
@@ -296,7 +302,9 @@ func (s *scheduler) runJob(ctx context.Context, started job, requiredPass uint32
 	ctx, worker := stage.StartWorker(ctx, stage.Scrub)
 	defer worker.Stop()
 	scrubber := &tableScrubber{scheduler: s, table: table, isBackground: started.kind == jobBackground}
-	if started.kind == jobQueue {
+	if table.HasMissedRows() && started.kind == jobQueue {
+		return scrubber.readMissedRows(ctx)
+	} else if started.kind == jobQueue {
 		return scrubber.readQueuedKeys(ctx)
 	}
 	if table.Gap.IsOpen() {

@@ -25,7 +25,7 @@ const serverQuery = `
 	SELECT concat_ws('/', (pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
 			pg_postmaster_start_time()),
 		clock_timestamp() - pg_postmaster_start_time(), current_setting('data_checksums')::boolean,
-		pg_size_bytes(current_setting('shared_buffers'))`
+		pg_size_bytes(current_setting('shared_buffers')), ` + processSQL
 
 // serverStorage says which reads are evidence about the storage of the copy's current server.
 type serverStorage struct {
@@ -33,6 +33,8 @@ type serverStorage struct {
 	Identity string `json:"identity"`
 	// ValidFrom is, by the agent's clock, the earliest start of such a read.
 	ValidFrom time.Time `json:"valid_from"`
+	// AsStandby has, by table OID, the evidence from before the promotion of the server.
+	AsStandby map[uint32]standbyEvidence `json:"as_standby,omitempty"`
 
 	hasChecksums      bool
 	sharedBuffersSize int64
@@ -60,14 +62,14 @@ func (s *Service) watchServer(ctx context.Context) error {
 	}
 	defer postgres.Close(conn)
 
-	var identity string
+	var identity, process string
 	var uptime time.Duration
 	var hasChecksums bool
 	var sharedBuffersSize int64
-	if err := conn.QueryRow(ctx, serverQuery).Scan(&identity, &uptime, &hasChecksums, &sharedBuffersSize); err != nil {
+	if err := conn.QueryRow(ctx, serverQuery).Scan(&identity, &uptime, &hasChecksums, &sharedBuffersSize, &process); err != nil {
 		return fmt.Errorf("identify the server: %w", err)
 	}
-	storage, err := s.recordServer(identity, uptime)
+	storage, err := s.recordServer(identity, process, uptime)
 	if err != nil {
 		return err
 	}
@@ -86,12 +88,12 @@ func (s *Service) watchServer(ctx context.Context) error {
 }
 
 // recordServer returns the stored serverStorage if it has identity, and otherwise stores a new one.
-func (s *Service) recordServer(identity string, uptime time.Duration) (storage serverStorage, err error) {
+func (s *Service) recordServer(identity, process string, uptime time.Duration) (storage serverStorage, err error) {
 	isFound, now := s.loadState(serverFileName, &storage), time.Now().Round(0)
 	if storage.Identity == identity && !storage.ValidFrom.After(now) {
 		return storage, nil
 	}
-	storage = serverStorage{Identity: identity, ValidFrom: now}
+	storage = serverStorage{Identity: identity, ValidFrom: now, AsStandby: s.loadStandbyEvidence(process, now.Add(-max(uptime, 0)))}
 	if !isFound {
 		storage.ValidFrom = now.Add(-max(uptime, 0))
 	}

@@ -93,6 +93,8 @@ type standbyTable struct {
 	// ComparedAt is the start of the last complete comparison, which found DamagedRowCount.
 	ComparedAt      time.Time `json:"compared_at,omitzero"`
 	DamagedRowCount int64     `json:"damaged_row_count"`
+	// Process is the standby's result of processSQL at the end of that comparison.
+	Process string `json:"process,omitempty"`
 	// The comparison that began at StartedAt has found DifferingRowCount before NextPage.
 	StartedAt         time.Time `json:"started_at,omitzero"`
 	NextPage          uint32    `json:"next_page"`
@@ -103,6 +105,8 @@ type standbyTable struct {
 	// IndexesCheckedAt is the start of the last check of the table's B-trees, which found DamagedIndexes.
 	IndexesCheckedAt time.Time `json:"indexes_checked_at,omitzero"`
 	DamagedIndexes   []string  `json:"damaged_indexes,omitempty"`
+	// HasCheckedEveryIndex is true if that check had a result for each B-tree.
+	HasCheckedEveryIndex bool `json:"has_checked_every_index,omitempty"`
 	// DamagedFileNodes corresponds to DamagedIndexes by index. The file of release 63c854af lacks it.
 	DamagedFileNodes []uint32 `json:"damaged_file_nodes,omitempty"`
 	// uncheckedIndexes are those for which the last check had no result.
@@ -151,7 +155,7 @@ func newStandbyScrubbers(owner *scheduler) (scrubbers []*standbyScrubber) {
 		scrubber := &standbyScrubber{
 			scheduler: owner, service: owner.service, address: address, err: postgres.ErrNotStandby,
 		}
-		if !owner.service.loadState(scrubber.getFileName(), &scrubber.tables) || scrubber.tables == nil {
+		if !owner.service.loadState(getStandbyFileName(address), &scrubber.tables) || scrubber.tables == nil {
 			scrubber.tables = map[uint32]standbyTable{}
 		}
 		scrubbers = append(scrubbers, scrubber)
@@ -159,8 +163,8 @@ func newStandbyScrubbers(owner *scheduler) (scrubbers []*standbyScrubber) {
 	return scrubbers
 }
 
-func (s *standbyScrubber) getFileName() string {
-	return "standby-" + url.QueryEscape(s.address) + ".json"
+func getStandbyFileName(address string) string {
+	return "standby-" + url.QueryEscape(address) + ".json"
 }
 
 func (s *standbyScrubber) update(modify func()) {
@@ -171,7 +175,7 @@ func (s *standbyScrubber) update(modify func()) {
 
 func (s *standbyScrubber) save() error {
 	s.saveTime = time.Now()
-	return s.service.saveState(s.getFileName(), s.tables)
+	return s.service.saveState(getStandbyFileName(s.address), s.tables)
 }
 
 func (s *standbyScrubber) run(ctx context.Context) {
@@ -202,6 +206,10 @@ func (s *standbyScrubber) runRound(ctx context.Context) {
 	err := s.compareTables(ctx, tables)
 	if errors.Is(err, postgres.ErrNotStandby) {
 		// The scrub of the copy reads this host now.
+		if slices.ContainsFunc(slices.Collect(maps.Values(s.tables)), func(record standbyTable) bool { return record.Process != "" }) {
+			// A failure only costs a pass.
+			_ = s.service.saveState(promotedFileName, s.tables)
+		}
 		s.update(func() { s.tables, s.adoptionTime = map[uint32]standbyTable{}, time.Time{} })
 	} else {
 		s.roundDuration = time.Since(startTime)
@@ -234,7 +242,12 @@ func (s *standbyScrubber) isRequested(table digestindex.Table) bool {
 }
 
 func (s *standbyScrubber) isDue(table digestindex.Table) bool {
-	age := time.Since(s.tables[table.Catalog.OID].ComparedAt.Round(0))
+	readTime := s.tables[table.Catalog.OID].ComparedAt
+	if server, _ := s.service.server.Get(); readTime.IsZero() && (server.Identity == "" || len(server.AsStandby) > 0) {
+		// A host that joins after a failover was the leader, which the scrub has read, or has just been copied from this one.
+		readTime = cmp.Or(server.ValidFrom, time.Now())
+	}
+	age := time.Since(readTime.Round(0))
 	return s.isRequested(table) || age.Abs() >= s.scheduler.getPassInterval(s.roundDuration)
 }
 
@@ -321,6 +334,9 @@ func (s *standbyScrubber) compareTable(
 		if time.Since(s.saveTime) > saveInterval {
 			_ = s.save() // The end of the round reports a lasting failure.
 		}
+	}
+	if err := comparer.standby.QueryRow(ctx, "SELECT "+processSQL).Scan(&record.Process); err != nil {
+		return err
 	}
 	hasDifferences := record.DifferingRowCount > 0
 	if hasDifferences {

@@ -78,6 +78,9 @@ func (c *standbyIndexChecker) checkTable(ctx context.Context, table digestindex.
 			next.DamagedFileNodes = append(next.DamagedFileNodes, index.FileNode)
 		}
 	}
+	if isDue {
+		next.HasCheckedEveryIndex = len(next.uncheckedIndexes) == 0
+	}
 	*record = next
 	return nil
 }

@@ -44,8 +44,8 @@ type Status struct {
 	UncheckedIndexCount int            `json:"unchecked_index_count"`
 	UncheckedIndexes    []IndexFinding `json:"unchecked_indexes,omitempty"`
 
-	// oldestPassTime is ScrubbedAt among the tables that have had a pass.
-	oldestPassTime time.Time
+	// scrubbedTables have had a pass.
+	scrubbedTables []digestindex.Table
 	// repairedTables have had damaged rows, and have none now.
 	repairedTables []digestindex.Table
 }
@@ -105,7 +105,7 @@ func (s *Service) GetStatus() Status {
 	}
 	status.Conditions, status.Warnings = running.indexChecker.describeIndexes(server)
 	// A table without any pass blocks every cutover through the verdict.
-	if !status.oldestPassTime.IsZero() && !server.isCoveredBy(status.oldestPassTime) {
+	if slices.ContainsFunc(status.scrubbedTables, func(table digestindex.Table) bool { return !server.isTableCovered(table) }) {
 		// The checks of the indexes wait for this. Known damage has no name, so that no acceptance covers it.
 		hasName := func(condition readiness.Condition) bool { return condition.Name != "" }
 		status.Conditions = append([]readiness.Condition{s.describeRestart(server)},
@@ -149,9 +149,8 @@ func (s *scheduler) publishStatusLocked(tables []digestindex.Table) {
 		if index == 0 || table.ScrubbedAt.Before(status.ScrubbedAt) {
 			status.ScrubbedAt = table.ScrubbedAt
 		}
-		if status.oldestPassTime.IsZero() ||
-			!table.ScrubbedAt.IsZero() && table.ScrubbedAt.Before(status.oldestPassTime) {
-			status.oldestPassTime = table.ScrubbedAt
+		if !table.ScrubbedAt.IsZero() {
+			status.scrubbedTables = append(status.scrubbedTables, table)
 		}
 		if getRepairedCount(table) > 0 {
 			status.repairedTables = append(status.repairedTables, table)
