@@ -27,7 +27,7 @@ func (c *handoverCounts) adjust(stream *Stream) {
 		pollInterval: delay / 2, minLag: delay, minStretchSize: 64 << 10, returnDelay: delay, retryDelay: 5 * delay,
 		slotAdvanceInterval: delay, restartPointDistance: 32 << 10,
 		batchInterval: delay, batchTimeout: testTimeout, batchRetryDelay: 5 * delay,
-		queueMemorySize: 32 << 10, maxReadInterval: maxReadInterval,
+		maxStretchCallSize: 1 << 20, queueMemorySize: 32 << 10, maxReadInterval: maxReadInterval,
 		onHandover: func(kind readerKind) { c[kind].Add(1) },
 	}
 }
@@ -299,4 +299,49 @@ func TestNoCopyStartsInsideTheTransactionOfItsPredecessor(t *testing.T) {
 	for _, reader := range p.readers {
 		require.Less(t, reader.startLSN, change.LSN(commitLSN-6<<20))
 	}
+}
+
+func TestStretchIsOneCallThatAWalSenderContinues(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	writeBacklog(t, source.DSN(), 1000)
+	stream := NewStream(source.getOptions(t, source.start))
+	c := &chain{Stream: stream, server: inspector{database: stream.options.Database}}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer c.close()
+	defer cancel()
+	first, err := c.openPermanentReader(ctx, source.start.CommitLSN)
+	require.NoError(t, err)
+	session, err := c.openReplicationSession(ctx)
+	require.NoError(t, err)
+	copied, err := c.copySlot(ctx, session, first)
+	require.NoError(t, err)
+	stretch, err := c.startStretchReader(ctx, copied, copied.lsn+1)
+	require.NoError(t, err)
+	c.readers = []*reader{first, stretch}
+
+	rowCount := 0
+	messages := newDecoder(Options{}, func(batch []*change.Transaction) error {
+		for _, fragment := range batch {
+			require.Equal(t, fmt.Sprintf("I item t%d txxxxxxxxxx", rowCount), describeChange(fragment.Changes[0]))
+			rowCount++
+		}
+		return nil
+	})
+	messages.handleStart()
+	readThrough := func(expectedCount int) {
+		for rowCount < expectedCount {
+			chunk, err := stretch.queue.receiveChunk(ctx)
+			require.NotNil(t, chunk, err)
+			for message := range splitChunk(chunk) {
+				require.NoError(t, messages.decodeMessage(message))
+			}
+			require.NoError(t, messages.output.flushBatch())
+		}
+	}
+	readThrough(100)
+	require.Contains(t, pgtest.QueryValue[string](t, source.DSN(), "SELECT query FROM pg_stat_activity WHERE pid = $1",
+		session.PgConn().PID()), "peek_binary_changes")
+	stretch.queue.maySpill.Store(false)
+	readThrough(1000)
 }

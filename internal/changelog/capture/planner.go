@@ -152,13 +152,16 @@ func (t tuning) chooseStretchSize(backlogSize, rereadDistance, dividedSize uint6
 	return max(t.minStretchSize, rereadDistance/2, min(backlogSize/maxDecoderCount, efficientSize))
 }
 
-// appendStretch starts a walsender on a copy of the slot of tail, one stretch ahead of it.
+// appendStretch starts a reader on a copy of the slot of tail, one stretch ahead of it.
 func (p *planner) appendStretch(ctx context.Context, tail *reader, current serverSample) bool {
 	frontLSN := min(tail.getFrontLSN(), current.flushedLSN)
 	tailDistance := uint64(frontLSN - min(frontLSN, current.restartLSN))
 	backlogSize := uint64(current.flushedLSN - frontLSN)
 	dividedSize := uint64(frontLSN - min(frontLSN, p.backlogStartLSN))
 	size := p.tuning.chooseStretchSize(backlogSize, min(p.rereadDistance, tailDistance), dividedSize)
+	if tail.plannedEndLSN > frontLSN {
+		size = uint64(tail.plannedEndLSN - frontLSN)
+	}
 	if size > backlogSize || tailDistance > maxRereadDistance || current.restartLSN <= p.pinnedLSN {
 		return false
 	}
@@ -178,7 +181,8 @@ func (p *planner) appendStretch(ctx context.Context, tail *reader, current serve
 		postgres.Close(session)
 		return p.recordFailure(err)
 	}
-	next, err := p.startWalSender(ctx, session, copyWalSender, copied.slotLocation)
+	size = p.tuning.chooseStretchSize(uint64(current.flushedLSN-min(copied.lsn, current.flushedLSN)), p.rereadDistance, dividedSize+size)
+	next, err := p.startStretchReader(ctx, copied, copied.lsn+change.LSN(size))
 	if err != nil {
 		return p.recordFailure(err)
 	}

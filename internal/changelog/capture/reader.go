@@ -32,6 +32,8 @@ type reader struct {
 	slot     string
 	startLSN change.LSN
 	queue    *messageQueue
+	// plannedEndLSN, unless zero, is where the next reader should start. Only the planner uses it.
+	plannedEndLSN change.LSN
 	// endLSN is the startLSN of the next reader, if there is one.
 	endLSN atomic.Uint64
 	// endsAtStreamCommit is set on a replica, whose transactions are never empty and may all be streamed. The next reader
@@ -41,6 +43,9 @@ type reader struct {
 	position atomic.Uint64
 	// isInefficient is set by SQL batches that cost more than a walsender would.
 	isInefficient atomic.Bool
+
+	// lastCommit belongs to the goroutine of the messageSource.
+	lastCommit change.Transaction
 
 	cancel    context.CancelFunc
 	isStopped atomic.Bool
@@ -94,7 +99,7 @@ func (r *reader) addMessage(ctx context.Context, message []byte) error {
 	case kind != pglogrepl.MessageTypeCommit:
 		return nil
 	}
-	if uint64(readCommit(&fields).CommitLSN) >= r.endLSN.Load() {
+	if r.lastCommit = readCommit(&fields); uint64(r.lastCommit.CommitLSN) >= r.endLSN.Load() {
 		return errStretchEnded
 	}
 	return nil

@@ -5,7 +5,7 @@
 // commit record of that transaction.
 //
 // A chain of readers decodes consecutive stretches of the WAL. Normally it has one, the walsender of the permanent slot.
-// A planner appends readers of temporary copies of that slot: several walsenders for a backlog, or SQL batches for a
+// A planner appends readers of temporary copies of that slot: one for each stretch of a backlog, or SQL batches for a
 // high rate of short transactions. journal/decisions/capture-readers.md has the measurements.
 package capture
 
@@ -94,8 +94,13 @@ type streamOutput struct {
 
 // NewStream returns a Stream that has not connected.
 func NewStream(options Options) *Stream {
+	tuning := defaultTuning
+	if options.IsReplica {
+		// Appliers write faster than one walsender decodes, and the hasher's lag is added to the end of each backlog.
+		tuning.minLag = tuning.pollInterval
+	}
 	return &Stream{
-		options: options, tuning: defaultTuning, batches: make(chan streamOutput, batchQueueSize),
+		options: options, tuning: tuning, batches: make(chan streamOutput, batchQueueSize),
 		confirmations: make(chan struct{}, 1), expediteRequests: make(chan struct{}, 1),
 	}
 }

@@ -9,6 +9,8 @@ type tuning struct {
 	// A reader is behind if it has not passed the WAL that existed minLag ago, and minStretchSize of WAL follows it.
 	minLag         time.Duration
 	minStretchSize uint64
+	// maxStretchCallSize bounds the WAL that the SQL call of a stretch reads, including that before the stretch.
+	maxStretchCallSize uint64
 	// returnDelay is how long a copy's walsender must have kept up before the permanent slot replaces it.
 	returnDelay time.Duration
 	// retryDelay follows the failure of a temporary slot.
@@ -35,7 +37,7 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	pollInterval: 200 * time.Millisecond, minLag: 500 * time.Millisecond, minStretchSize: 32 << 20,
+	pollInterval: 200 * time.Millisecond, minLag: 500 * time.Millisecond, minStretchSize: 32 << 20, maxStretchCallSize: 512 << 20,
 	returnDelay: 2 * time.Second, retryDelay: 30 * time.Second, slotAdvanceInterval: time.Second,
 	restartPointDistance: 32 << 20,
 	minBatchRate:         5000, batchInterval: 200 * time.Millisecond,

@@ -108,14 +108,18 @@ func (c *chain) checkSlot(ctx context.Context, session *pgx.Conn, lsn change.LSN
 	return lsn, err
 }
 
-// startWalSender takes ownership of session, and returns once the server has acquired the slot.
-func (c *chain) startWalSender(ctx context.Context, session *pgx.Conn, kind readerKind, start slotLocation) (*reader, error) {
+func (c *chain) newWalSender(session *pgx.Conn, slot string) *walSender {
 	socket := session.PgConn().Conn()
-	w := &walSender{
-		chain: c, slot: start.name, session: session, socket: socket, paced: findPacedConnection(socket),
+	return &walSender{
+		chain: c, slot: slot, session: session, socket: socket, paced: findPacedConnection(socket),
 		pacer: readPacer{maxInterval: c.tuning.maxReadInterval}, frontend: pgproto3.NewFrontend(socket, socket),
 		replyRequests: make(chan struct{}, 1),
 	}
+}
+
+// startWalSender takes ownership of session, and returns once the server has acquired the slot.
+func (c *chain) startWalSender(ctx context.Context, session *pgx.Conn, kind readerKind, start slotLocation) (*reader, error) {
+	w := c.newWalSender(session, start.name)
 	if err := w.startReplication(ctx, start.lsn, kind); err != nil {
 		w.close()
 		return nil, err
