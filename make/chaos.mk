@@ -17,6 +17,7 @@ chaos: setup chaos-build
 	bin/chaos run --family slot --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family restore --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family adoption --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
+	bin/chaos run --family follower --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family commit --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family fence --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family capture --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)

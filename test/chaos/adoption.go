@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -15,7 +16,11 @@ import (
 	"lagproof.dev/lagproof/test/harness"
 )
 
-const adoptionRoundCount = 3
+const (
+	adoptionRoundCount = 3
+	// kindFollow leaves the target a standby of the primary, which the adoption promotes.
+	kindFollow = "follow"
+)
 
 // restoration replaces the database of a target with a copy of the primary's.
 type restoration struct {
@@ -25,12 +30,18 @@ type restoration struct {
 	shardIndex int
 }
 
-// generateAdoptionSchedule starts from seeded targets, and later seeds the read regions again, in every epoch. Faults
-// coincide with each adoption.
 func generateAdoptionSchedule(seed uint64) schedule {
+	return generateSeededSchedule(seed, "restore-dump", "restore-backup", "restore-standby")
+}
+
+func generateFollowerSchedule(seed uint64) schedule { return generateSeededSchedule(seed, kindFollow) }
+
+// generateSeededSchedule starts from targets that one of kinds has seeded, and later seeds the read regions again, in every
+// epoch. Faults coincide with each adoption.
+func generateSeededSchedule(seed uint64, kinds ...string) schedule {
 	plan := generateMixedSchedule(seed)
 	g := scheduleGenerator{Rand: rand.New(rand.NewPCG(seed, 15)), hasLostCoordinatorDisk: true}
-	chooseKind := func() string { return chooseItem(g.Rand, "restore-dump", "restore-backup", "restore-standby") }
+	chooseKind := func() string { return chooseItem(g.Rand, kinds...) }
 	for _, site := range devcluster.Sites[1:] {
 		for shardIndex := range shardCount {
 			plan.restorations = append(plan.restorations, restoration{chooseKind(), site, shardIndex})
@@ -90,7 +101,7 @@ func (r *run) restoreAndAdopt(ctx context.Context, restorations []restoration, p
 		result := r.runAdoption(ctx, r.schedule.recoveryTimeout)
 		if result.ExitStatus == harness.ExitSuccess {
 			r.unadoptedNodes.Clear()
-			return nil
+			return r.dropFollowerSlots(ctx)
 		}
 		if err := host.Sleep(ctx, readInterval); err != nil || time.Now().After(deadline) {
 			return fmt.Errorf("no adoption without faults: %s", result)
@@ -100,10 +111,17 @@ func (r *run) restoreAndAdopt(ctx context.Context, restorations []restoration, p
 
 func (r *run) restoreDatabase(ctx context.Context, restored restoration) error {
 	endpoints := r.endpoints.Shards[restored.shardIndex].Copies[restored.site]
-	r.unadoptedNodes.Store(endpoints.Node, true)
+	// A follower inherits the fence, so clients keep trying to write to it.
+	if restored.kind != kindFollow {
+		r.unadoptedNodes.Store(endpoints.Node, true)
+	}
 	r.logf("%s %s from %s", restored.kind, endpoints.Node, r.getPrimarySite())
 	if err := r.runDev(ctx, "fault", restored.kind, endpoints.Node, r.getPrimarySite()); err != nil {
 		return err
+	}
+	if restored.kind == kindFollow {
+		r.followTimes[endpoints.Node] = append(r.followTimes[endpoints.Node], time.Now())
+		return nil
 	}
 	connection, err := pgx.Connect(ctx, endpoints.DSN)
 	if err != nil {
@@ -122,6 +140,31 @@ func (r *run) restoreDatabase(ctx context.Context, restored restoration) error {
 	// The transaction ID makes the commit durable.
 	_, err = connection.Exec(ctx, history.LabelSeedSQL+", pg_current_xact_id()")
 	return err
+}
+
+// dropFollowerSlots does what the adoption asks for.
+func (r *run) dropFollowerSlots(ctx context.Context) (err error) {
+	for index := 0; index < len(r.endpoints.Shards) && len(r.followTimes) > 0 && err == nil; index++ {
+		err = r.waitUntilTrue(ctx, r.endpoints.Shards[index].Copies[r.getPrimarySite()].DSN,
+			"SELECT count(pg_drop_replication_slot(slot_name)) >= 0 FROM pg_replication_slots WHERE slot_name ~ '^(cloud|onprem)_'")
+	}
+	return err
+}
+
+// omitInheritedCommits removes the primary's commits from those of node, if the server has followed it.
+func (r *run) omitInheritedCommits(node string, commits []history.Commit) []history.Commit {
+	isInherited := func(commit history.Commit) bool {
+		return commit.Row.State == "" || commit.Row.State == history.StatePrimary
+	}
+	for _, followTime := range r.followTimes[node] {
+		index := slices.IndexFunc(commits, func(commit history.Commit) bool { return commit.At.After(followTime) })
+		if index >= 0 && isInherited(commits[index]) {
+			for commits = commits[index:]; len(commits) > 0 && isInherited(commits[0]); {
+				commits = commits[1:]
+			}
+		}
+	}
+	return commits
 }
 
 // runAdoption interrupts the command after timeout.

@@ -66,6 +66,7 @@ func (r *run) collectHistory(ctx context.Context) error {
 var coveredMessages = map[string]string{
 	"large transactions written before their commit": "committed a large transaction that was written in advance",
 	"such writes that were rolled back":              "a large transaction is not written before its commit",
+	"adoptions":                                      "adopted the database",
 	"interrupted index builds":                       "an index build was interrupted",
 }
 

@@ -24,7 +24,7 @@ func (r *run) recordDisks(ctx context.Context, shard devcluster.ShardEndpoints, 
 		if err != nil {
 			return fmt.Errorf("read the WAL in %s: %w", path, err)
 		}
-		disk := history.Disk{Shard: shard.Name, Site: site, Commits: commits}
+		disk := history.Disk{Shard: shard.Name, Site: site, Commits: r.omitInheritedCommits(endpoints.Node, commits)}
 		switch {
 		case slices.Contains(r.unrelatedDiskPaths, path):
 			// Only the states that lagproof gave that database enter the history: a client's write to it counts as
@@ -44,7 +44,7 @@ func (r *run) recordDisks(ctx context.Context, shard devcluster.ShardEndpoints, 
 	if err != nil {
 		return fmt.Errorf("read the WAL of %s at %s: %w", shard.Name, site, err)
 	}
-	current := history.Disk{Shard: shard.Name, Site: site, Commits: commits}
+	current := history.Disk{Shard: shard.Name, Site: site, Commits: r.omitInheritedCommits(endpoints.Node, commits)}
 	if r.schedule.restoresPrimaries {
 		current, replacedDisks = r.joinRestoredDisks(append(replacedDisks, current)), nil
 	}

@@ -35,7 +35,7 @@ var generatorByFamily = map[string]func(seed uint64) schedule{
 	"peak": generatePeakSchedule, "restore": generateRestoreSchedule,
 	"commit": generateCommitSchedule, "fence": generateFenceSchedule, "capture": generateCaptureSchedule,
 	"copy": generateCopySchedule, "large": generateLargeSchedule, "index": generateIndexSchedule,
-	"divergence": generateDivergenceSchedule, "gap": generateGapSchedule,
+	"divergence": generateDivergenceSchedule, "gap": generateGapSchedule, "follower": generateFollowerSchedule,
 }
 
 var familyNames = strings.Join(slices.Sorted(maps.Keys(generatorByFamily)), ", ")

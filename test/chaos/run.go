@@ -44,6 +44,8 @@ type run struct {
 	acknowledgedChanges  []acknowledgedChange
 	// unadoptedNodes has the name of each agent whose database is a seed, and so not yet fenced.
 	unadoptedNodes sync.Map
+	// followTimes has, by agent, the times from which its server was a standby of the primary.
+	followTimes map[string][]time.Time
 	// temporarySlots maps each temporary slot that observeReaders has seen to the type of its backend.
 	temporarySlots sync.Map
 	// coverage counts what steps and logs have shown directly.
@@ -98,7 +100,8 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 	r := &run{
 		schedule: plan, binaryPath: binaryPath, directory: directory,
 		timeline: log.New(timelineFile, "", log.Ltime|log.Lmicroseconds|log.LUTC),
-		random:   rand.New(rand.NewPCG(0, plan.seed)), coverage: checker.Coverage{},
+		random:   rand.New(rand.NewPCG(0, plan.seed)),
+		coverage: checker.Coverage{}, followTimes: map[string][]time.Time{},
 	}
 	r.epoch.Store(1)
 	var outcome result

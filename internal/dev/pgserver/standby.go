@@ -75,7 +75,8 @@ func (s *Server) StartAsFollower(ctx context.Context, upstream *Server, name str
 	}
 	source += fmt.Sprintf(" password=%s application_name=%s", upstream.config.Password, name)
 	settings := fmt.Sprintf("primary_conninfo = %s\nprimary_slot_name = '%s'\n", quoteLiteral(source), name)
-	if err := errors.Join(s.writeFile("postgresql.auto.conf", settings), s.writeFile("standby.signal", "")); err != nil {
+	err := errors.Join(s.writeFile("postgresql.auto.conf", settings), s.writeFile("standby.signal", ""), s.copyInheritedSlot(upstream))
+	if err != nil {
 		return err
 	}
 	return s.Start(ctx)
