@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/test/chaos/history"
 )
 
 const largeFaultsPerTerm = 4
@@ -158,6 +159,27 @@ func (a *activityClients) startLargeTransactions() {
 	}
 	for range 3 {
 		a.repeatStatements(30*time.Millisecond, route.dsn, shortCharges...)
+	}
+	for range 2 {
+		a.repeatAction(time.Second, (*client).readOldSnapshot)
+	}
+}
+
+// readOldSnapshot reads a read region with a snapshot that precedes seconds of commits, and that held no lock meanwhile.
+func (c *client) readOldSnapshot(ctx context.Context) {
+	shard := c.run.endpoints.Shards[0]
+	read := history.Read{Shard: shard.Name, Site: "cloud-c", At: time.Now()}
+	connection := c.getConnection(ctx, shard.Copies[read.Site].DSN)
+	if connection == nil {
+		return
+	}
+	_, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_sleep(random() * 7)")
+	if err == nil {
+		read.Row, read.Digest, err = history.ReadSnapshot(ctx, connection)
+	}
+	_, _ = connection.Exec(ctx, "ROLLBACK") // getConnection replaces a connection that this closes.
+	if err == nil {
+		c.run.updateHistory(func(h *history.History) { h.Reads = append(h.Reads, read) })
 	}
 }
 
