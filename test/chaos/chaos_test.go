@@ -75,8 +75,10 @@ func TestAlarmIsAttributedToTheShardOfItsAgent(t *testing.T) {
 
 func TestPlantedBugsStillApplyToTheSource(t *testing.T) {
 	t.Parallel()
+	_, err := harness.WriteOverlay(t.Context(), t.TempDir(), loweredThresholds...)
+	require.NoError(t, err, "thresholds.go")
 	for _, bug := range plantedBugs {
-		_, err := harness.WriteOverlay(t.Context(), t.TempDir(), bug.edit)
+		_, err := harness.WriteOverlay(t.Context(), t.TempDir(), bug.listEdits()...)
 		require.NoError(t, err, "planted bug against %s, in planted.go", bug.promise)
 	}
 }

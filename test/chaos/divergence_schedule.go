@@ -80,17 +80,31 @@ func (r *run) runMassCorruption(ctx context.Context, planned step) error {
 	return err
 }
 
-// corruptLoad changes and deletes rows that each of two replicas has just loaded.
+// loadCorruptions change rows that a replica has loaded, and may already have read back.
+var loadCorruptions = []string{
+	"UPDATE charge SET note = 'corrupt' WHERE id = (SELECT max(id) FROM charge WHERE shipment_id > 0)",
+	"DELETE FROM charge WHERE id = (SELECT min(id) FROM charge WHERE shipment_id > 0)",
+	"UPDATE document SET content = content || '?' WHERE id = " + chooseDocumentSQL,
+	"DELETE FROM document WHERE id = " + chooseDocumentSQL,
+	"WITH deleted AS (DELETE FROM document WHERE id = " + chooseDocumentSQL + ` RETURNING *)
+		INSERT INTO document SELECT id, shipment_id, revision + 1, content FROM deleted`,
+	"INSERT INTO document SELECT -id, shipment_id + 16e9, 1, content FROM document WHERE id = " + chooseDocumentSQL + " ON CONFLICT DO NOTHING",
+}
+
+const chooseDocumentSQL = "(SELECT id FROM document WHERE shipment_id % 16 = 3 AND id > 0 ORDER BY random() LIMIT 1)"
+
+// corruptLoad corrupts two replicas until their initial copies have ended.
 func (r *run) corruptLoad(ctx context.Context) error {
-	shard := r.endpoints.Shards[0]
-	for site, statement := range map[string]string{
-		"cloud-a": "UPDATE charge SET note = 'corrupt' WHERE id = (SELECT max(id) FROM charge WHERE shipment_id > 0)",
-		"cloud-b": "DELETE FROM charge WHERE id = (SELECT min(id) FROM charge WHERE shipment_id > 0)",
-	} {
-		if err := r.waitUntilTrue(ctx, shard.Copies[site].DSN, "SELECT EXISTS (SELECT FROM charge)"); err != nil {
+	shard, sites := r.endpoints.Shards[0], []string{"cloud-a", "cloud-b"}
+	if err := r.waitUntilTrue(ctx, shard.Copies[sites[0]].DSN, "SELECT EXISTS (SELECT FROM charge)"); err != nil {
+		return err
+	}
+	for state := history.StateCopying; state == history.StateCopying; r.sleepUpTo(ctx, time.Second) {
+		site := chooseItem(r.random, sites...)
+		r.corruptCopy(ctx, shard, site, chooseItem(r.random, loadCorruptions...))
+		if err := queryRow(ctx, shard.Copies[sites[0]].DSN, "SELECT state FROM lagproof.position", &state); err != nil {
 			return err
 		}
-		r.corruptCopy(ctx, shard, site, statement)
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ var familyNames = strings.Join(slices.Sorted(maps.Keys(generatorByFamily)), ", "
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "chaos", Short: "Check lagproof's promises under faults and load", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newPlantedCommand(), newCheckCommand(), newSummarizeCommand())
+	root.AddCommand(newRunCommand(), newPlantedCommand(), newBuildLoweredCommand(), newCheckCommand(), newSummarizeCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

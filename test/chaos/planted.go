@@ -29,73 +29,122 @@ type plantedBug struct {
 	promise     checker.Promise
 	description string
 	edit        harness.SourceEdit
+	// furtherEdits disable what would otherwise catch the bug.
+	furtherEdits []harness.SourceEdit
+	// keepsVerdicts requires that every verdict is true in spite of the bug.
+	keepsVerdicts bool
+}
+
+func (b plantedBug) listEdits() []harness.SourceEdit {
+	return append([]harness.SourceEdit{b.edit}, b.furtherEdits...)
 }
 
 var plantedBugs = []plantedBug{
 	{
-		"standby", checker.PromiseDurability, "the fence makes commits skip the wait for the disk and the standby",
-		harness.SourceEdit{
+		family: "standby", promise: checker.PromiseDurability, description: "the fence makes commits skip the wait for the disk and the standby",
+		edit: harness.SourceEdit{
 			File: "internal/schema/fence/shortcut.sql",
 			Old:  "lagproof.is_evident_write()) THEN NULL",
 			New:  "lagproof.is_evident_write()) THEN nullif(pg_catalog.set_config('synchronous_commit', 'off', true), 'off')::boolean",
 		},
 	},
 	{
-		"mixed", checker.PromisePrefix, "the applier commits a batch's rows before its position",
-		harness.SourceEdit{
+		family: "mixed", promise: checker.PromisePrefix, description: "the applier commits a batch's rows before its position",
+		edit: harness.SourceEdit{
 			File: "internal/apply/batch.go",
 			Old:  "	if err := control.SwapPosition(",
 			New:  "	_ = writer.executeSQL(p.ctx, \"COMMIT; BEGIN\")\n	if err := control.SwapPosition(",
 		},
 	},
 	{
-		"mixed", checker.PromiseFence, "an open fence also accepts older epochs",
-		harness.SourceEdit{
+		family: "mixed", promise: checker.PromiseFence, description: "an open fence also accepts older epochs",
+		edit: harness.SourceEdit{
 			File: "internal/schema/fence/install.sql",
 			Old:  "stamp = accepted_epoch::text",
 			New:  "stamp <= accepted_epoch::text",
 		},
 	},
 	{
-		"mixed", checker.PromiseVerdicts, "the verdict compares only row counts",
-		harness.SourceEdit{
+		family: "mixed", promise: checker.PromiseVerdicts, description: "the verdict compares only row counts",
+		edit: harness.SourceEdit{
 			File: "internal/verify/verdict/verdict.go",
 			Old:  "checkpoint.Root != reference.Root",
 			New:  "checkpoint.Root.Count != reference.Root.Count",
 		},
 	},
 	{
-		"mixed", checker.PromiseNoGuess, "three matching copies out of four are a match",
-		harness.SourceEdit{
+		family: "mixed", promise: checker.PromiseNoGuess, description: "three matching copies out of four are a match",
+		edit: harness.SourceEdit{
 			File: "internal/verify/verdict/verdict.go",
 			Old:  "case len(pendingReasons) > 0:",
 			New:  "case len(pendingReasons) > 0 && len(comparableSites) < 3:",
 		},
 	},
 	{
-		"commit", checker.PromiseDurability, "a gateway's proof lets the client suppress the warning of a cancelled commit",
-		harness.SourceEdit{
+		family: "commit", promise: checker.PromiseDurability, description: "a gateway's proof lets the client suppress the warning of a cancelled commit",
+		edit: harness.SourceEdit{
 			File: "internal/gateway/protocol/proof.go",
 			Old:  "pg_catalog.set_config('client_min_messages', 'warning', true), ",
 		},
 	},
 	{
-		"fence", checker.PromiseDurability, "a close does not wait for the writers that the trigger's shortcut has admitted",
-		harness.SourceEdit{File: "internal/schema/fence/transition.sql", Old: "PERFORM lagproof.drain_shortcut_writers();"},
+		family: "fence", promise: checker.PromiseDurability, description: "a close does not wait for the writers that the trigger's shortcut has admitted",
+		edit: harness.SourceEdit{File: "internal/schema/fence/transition.sql", Old: "PERFORM lagproof.drain_shortcut_writers();"},
 	},
 	{
-		"capture", checker.PromisePrefix, "the walsender of a temporary slot loses updates",
-		newUpdateLoss("copyWalSender"),
+		family: "capture", promise: checker.PromisePrefix, description: "the walsender of a temporary slot loses updates",
+		edit: newUpdateLoss("copyWalSender"),
 	},
-	{"capture", checker.PromisePrefix, "SQL batches lose updates", newUpdateLoss("copyBatches")},
+	{family: "capture", promise: checker.PromisePrefix, description: "SQL batches lose updates", edit: newUpdateLoss("copyBatches")},
 	{
-		"copy", checker.PromisePrefix, "the copy forgets a row that an update has moved to a page that it has read",
-		harness.SourceEdit{
+		family: "copy", promise: checker.PromisePrefix, description: "the copy forgets a row that an update has moved to a page that it has read",
+		edit: harness.SourceEdit{
 			File: "internal/replica/backfill/follow.go",
 			Old:  "if err != nil || len(absentKeys) == 0 {",
 			New:  "if err != nil || len(absentKeys) >= 0 {",
 		},
 	},
+	{
+		family: "divergence", promise: checker.PromisePrefix, description: "the copy's reader misses rows, which must never give a match",
+		edit: missedRowEdit, keepsVerdicts: true,
+	},
+	{
+		family: "divergence", promise: checker.PromiseVerdicts, description: "the primary's digests trust a read that has missed rows",
+		edit: missedRowEdit, furtherEdits: []harness.SourceEdit{{
+			File: "internal/verify/scrub/copy_read.go",
+			Old:  "storedCount != int64(r.chunk.GetRowCount())", New: "storedCount < 0",
+		}},
+	},
+	{
+		family: "large", promise: checker.PromisePrefix, description: "a replica commits the parts of an open transaction",
+		edit: harness.SourceEdit{
+			File: "internal/apply/speculation.go", Old: `beginSpeculationSQL = "BEGIN; `, New: `beginSpeculationSQL = "`,
+		},
+		furtherEdits: loweredThresholds,
+	},
+	{
+		family: "index", promise: checker.PromiseRecovery, description: "a replica leaves a large index empty",
+		edit: harness.SourceEdit{
+			File: "internal/schema/ddl/pending_indexes.go", Old: "	err := rebuildIndex(ctx, conn, oid)\n", New: "var err error\n",
+		},
+		furtherEdits: loweredThresholds,
+	},
+	{
+		family: "gap", promise: checker.PromiseDurability, description: "unproven rows do not block a cutover",
+		edit: harness.SourceEdit{File: "internal/schema/unproven.go", Old: "len(tables) == 0", New: "len(tables) >= 0"},
+	},
+	{
+		family: "gap", promise: checker.PromiseDurability, description: "repair saves only some of the rows that it replaces",
+		edit: harness.SourceEdit{
+			File: "internal/apply/quarantine.go", Old: `deleteSQL+" RETURNING ARRAY["+texts+"]::text[]"`,
+			New: `deleteSQL+" RETURNING CASE WHEN random() < 0.9 THEN ARRAY["+texts+"]::text[] ELSE array_fill(''::text, ARRAY["+fmt.Sprint(len(t.columns))+"]) END"`,
+		},
+	},
+}
+
+var missedRowEdit = harness.SourceEdit{
+	File: "internal/replica/backfill/donor_read.go", Old: "	w.hashRow(row)\n",
+	New: "if w.byteCount/200 == 50 && len(row) > 100 && len(row) < 200 {\nw.byteCount += 200\nreturn len(row), nil\n}\nw.hashRow(row)\n",
 }
 
 func newUpdateLoss(readerKind string) harness.SourceEdit {
@@ -131,7 +180,7 @@ func (b plantedBug) requireDetection(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
-	binaryPath, err := harness.BuildBinary(ctx, directory, b.edit)
+	binaryPath, err := harness.BuildBinary(ctx, directory, b.listEdits()...)
 	if err != nil {
 		return err
 	}
@@ -141,6 +190,11 @@ func (b plantedBug) requireDetection(ctx context.Context) error {
 		outcome, err := runSchedule(ctx, binaryPath, plan)
 		if err = errors.Join(err, os.RemoveAll(outcome.Directory)); err != nil {
 			return err
+		}
+		for _, violation := range outcome.Violations {
+			if b.keepsVerdicts && violation.Promise == checker.PromiseVerdicts {
+				return fmt.Errorf("%s: with seed %d: %s", b.description, seed, violation.Description)
+			}
 		}
 		for _, violation := range outcome.Violations {
 			if violation.Promise == b.promise {
