@@ -119,5 +119,7 @@ func TestRewriteInALossyEncodingEvaluatesNoVirtualColumn(t *testing.T) {
 	cluster := newTestCluster(t, 1, `CREATE TABLE rate (id int PRIMARY KEY, divisor int, share int GENERATED ALWAYS AS (1 / divisor));
 		INSERT INTO rate VALUES (1, 0)`, pgtest.WithVersion(18), withEncodings("WIN1252", "WIN1252"))
 	cluster.startMigration()
+	// The primary refuses DDL until the log has its slot.
+	cluster.emitMarker(control.NewMarker(change.MarkerBarrier, nil))
 	require.NoError(t, tryStatement(t, cluster.source.DSN(), "ALTER TABLE rate ALTER id TYPE bigint"))
 }

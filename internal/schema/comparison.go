@@ -88,10 +88,36 @@ func (s *Service) compareWithPrimaryLocked(
 // compareInventories sets blockers and conditions.
 func (c *comparison) compareInventories(ctx context.Context, connection *pgx.Conn, cache definitionCache) error {
 	differences, err := cache.listDifferences(ctx, connection, c.local.Objects, c.primary.Objects)
-	c.blockers = formatBlockers(differences)
-	c.conditions = append(compareProperties(c.local, c.primary), listAdditionalObjects(c.local, c.primary)...)
-	return err
+	if err != nil {
+		return err
+	}
+	var pendingNames, leftoverNames []string
+	if err := connection.QueryRow(ctx, pendingIndexNamesSQL).Scan(&pendingNames, &leftoverNames); err != nil {
+		return fmt.Errorf("read lagproof.pending_index: %w", err)
+	}
+	differenceCount := len(differences)
+	differences = slices.DeleteFunc(differences, func(difference objectDifference) bool {
+		return slices.Contains(pendingNames, difference.name)
+	})
+	if c.blockers = formatBlockers(differences); len(differences) < differenceCount {
+		c.blockers = append(c.blockers, "this copy lacks an index of the primary until its build has ended; wait")
+	}
+	c.conditions = slices.DeleteFunc(append(compareProperties(c.local, c.primary), listAdditionalObjects(c.local, c.primary)...),
+		func(condition readiness.Condition) bool {
+			return slices.ContainsFunc(leftoverNames, func(name string) bool { return condition.Name == newObjectCondition(name, "").Name })
+		})
+	return nil
 }
+
+// pendingIndexNamesSQL returns the inventory's names of the indexes that are invalid until a build of this copy has ended,
+// and of the unique ones that those builds use meanwhile.
+const pendingIndexNamesSQL = `
+	SELECT ARRAY(
+		SELECT replace('index ' || name, '"', '') FROM lagproof.list_unbuilt_indexes(),
+			unnest(index_oid::regclass || ARRAY(SELECT pg_partition_ancestors(index_oid))) AS name
+	), ARRAY(
+		SELECT replace('invalid unique index ' || leftover, '"', '') FROM lagproof.list_unbuilt_indexes(),
+			lagproof.list_leftover_indexes(index_oid) AS leftover)`
 
 const onlyLocalProblem = "exists only on this copy"
 

@@ -62,6 +62,17 @@ func TestIndexOfAFailedBuildCanBeAttachedOnceItIsValid(t *testing.T) {
 	})
 }
 
+func TestIndexOfAFailedBuildCanBeAltered(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE item (code int); INSERT INTO item VALUES (1), (1)")
+	m.transferSchema(t)
+	_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "CREATE UNIQUE INDEX CONCURRENTLY code ON item (code)")
+	require.Equal(t, pgerrcode.UniqueViolation, postgres.GetSQLState(err))
+	m.replicateDDL(t, `ALTER INDEX code RENAME TO failed; ALTER TABLE failed RENAME TO unused; COMMENT ON INDEX unused IS 'failed';
+		ALTER INDEX IF EXISTS unused SET (fillfactor = 80); DROP INDEX unused`)
+	m.requireEqualSchemas(t)
+}
+
 func TestIndexBuildWaitsForTheReadersOfADeletedRowThatItsExpressionRejects(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE item (quantity int)")

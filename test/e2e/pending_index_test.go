@@ -84,6 +84,7 @@ func TestLogIsAppliedAndVerifiedDuringAnIndexBuild(t *testing.T) {
 		refusal := f.Run("cutover", "--to", "cloud-a", "--dry-run")
 		require.NotZero(t, refusal.ExitStatus)
 		require.Contains(t, refusal.String(), "index public.item_suspend_idx is still being built")
+		require.NotContains(t, refusal.String(), "bypass_fence")
 
 		f.InjectFault("restart", "cloud-a-0", "--only", "process")
 		f.execute("ALTER INDEX item_suspend_idx RENAME TO item_code", "COMMENT ON INDEX item_code IS 'kept'",

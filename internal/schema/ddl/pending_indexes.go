@@ -176,7 +176,7 @@ func BuildPendingIndex(ctx context.Context, conn *pgx.Conn, oid uint32) error {
 
 // rebuildIndex returns nil once the index is valid or gone.
 func rebuildIndex(ctx context.Context, conn *pgx.Conn, oid uint32) error {
-	const listLeftoversSQL = "SELECT lagproof.list_leftover_drops($1)"
+	const listLeftoversSQL = "SELECT 'DROP INDEX CONCURRENTLY IF EXISTS ' || lagproof.list_leftover_indexes($1)"
 	for {
 		if err := postgres.ExecuteListed(ctx, conn, listLeftoversSQL, oid); err != nil {
 			return err

@@ -208,6 +208,10 @@ BEGIN
         -- an object that uses a temporary type. On a replica, its unqualified name could resolve to an object in a later schema of search_path.
         RETURN concat(command_tag, ' IF EXISTS ', current_setting('lagproof.dropped_identities'), CASE WHEN statement ~* '\mCASCADE$' THEN ' CASCADE' END);
     END IF;
+    IF command_tag IN ('ALTER INDEX', 'ALTER TABLE', 'COMMENT') AND lagproof.names_only_invalid_index() THEN
+        -- A replica has that index if its DROP INDEX CONCURRENTLY was interrupted.
+        RETURN regexp_replace(statement, '^(ALTER\s+(?:INDEX|TABLE))\s+(?:IF\s+EXISTS\M)?', '\1 IF EXISTS ', 'i') WHERE command_tag <> 'COMMENT';
+    END IF;
     PERFORM lagproof.refuse_ddl(command_tag, format('it calls temporary function %I', proname), 'Create the function in a schema, and drop it afterwards.')
     FROM regexp_matches(statement, '\mpg_temp(?:_\d+)?"?\.(?:"([^"]+)"|(\w+))\s*\(', 'gi') AS called (names)
     JOIN pg_proc ON proname = coalesce(names[1], lower(names[2]))::name AND pronamespace = pg_my_temp_schema()

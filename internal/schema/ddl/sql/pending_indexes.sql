@@ -55,10 +55,10 @@ BEGIN
           AND NOT payload -> 'named_objects' @> jsonb_build_array(jsonb_build_object('kind', 'index', 'object_name', relname))), '');
 END $function$;
 
--- Returns the statements that drop what an interrupted REINDEX CONCURRENTLY has left. A rewrite can have made such an index valid.
-CREATE OR REPLACE FUNCTION lagproof.list_leftover_drops(pending_oid oid)
-RETURNS SETOF text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
-    SELECT format('DROP INDEX CONCURRENTLY IF EXISTS %s', indexrelid::regclass)
+-- Returns the second index of a REINDEX CONCURRENTLY that is running or was interrupted. A rewrite can have made it valid.
+CREATE OR REPLACE FUNCTION lagproof.list_leftover_indexes(pending_oid oid)
+RETURNS SETOF regclass LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $function$
+    SELECT indexrelid::regclass
     FROM lagproof.pending_index JOIN pg_index ON indrelid = table_oid JOIN pg_class ON oid = indexrelid,
         substring(relname FROM '^(.*)_cc(?:new|old)[0-9]*$') AS prefix
     WHERE index_oid = pending_oid AND NOT relispartition AND relname <> started_name

@@ -1,6 +1,15 @@
 -- Handles statements on objects whose creation fired no event trigger, and which therefore only the primary has: the
 -- index of a failed CREATE INDEX CONCURRENTLY, and a materialized view from EXPLAIN ANALYZE.
 
+-- Reports whether the object of the current command is an invalid index, other than one that the log has created.
+CREATE OR REPLACE FUNCTION lagproof.names_only_invalid_index()
+RETURNS boolean LANGUAGE sql STABLE AS $function$
+    SELECT bool_and(classid = 'pg_class'::regclass AND EXISTS (
+        SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE oid = objid AND relkind = 'i' AND NOT indisvalid
+          AND oid NOT IN (SELECT index_oid FROM lagproof.pending_index)))
+    FROM pg_event_trigger_ddl_commands()
+$function$;
+
 -- Returns the leaf indexes that the current transaction has attached below the index of the current command.
 CREATE OR REPLACE FUNCTION lagproof.list_attached_indexes()
 RETURNS TABLE (index_name text, is_valid boolean, definition text) LANGUAGE sql STABLE AS $function$
