@@ -7,12 +7,18 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/statefile"
 	"lagproof.dev/lagproof/internal/verify/digest"
 )
 
 const (
 	releaseInterval = time.Second
 	pruneInterval   = time.Hour
+
+	// The digest index stores about undoBytesPerChange for each change since its oldest checkpoint. It keeps
+	// minRetainedChangeCount whatever the free space.
+	undoBytesPerChange     = 48
+	minRetainedChangeCount = 10_000_000
 )
 
 // RetainCheckpoints makes every copy retain the checkpoints that the primary seals from now on, until
@@ -66,11 +72,20 @@ func (v *Verifier) releasePrimary(ctx context.Context) error {
 		return err
 	}
 	position := v.chooseReleasedPosition(oldestCheckpoints)
+	if freeBytes, err := statefile.ReadFreeBytes(v.env.Node.DataDirectory); err == nil {
+		position = max(position, getUnaffordablePosition(v.service.hasher.GetStatus().SealedPosition, freeBytes))
+	}
 	if err := v.service.ledger.Sync(); err != nil {
 		return err
 	}
 	v.service.hasher.Release(position)
 	return host.Sleep(ctx, releaseInterval)
+}
+
+// getUnaffordablePosition returns the position through which checkpoints are released although a replica needs them, so
+// that their undo records take no more space than remains free.
+func getUnaffordablePosition(sealedPosition change.Position, freeBytes uint64) change.Position {
+	return sealedPosition - min(sealedPosition, change.Position(max(freeBytes/undoBytesPerChange, minRetainedChangeCount)))
 }
 
 func (v *Verifier) chooseReleasedPosition(oldestCheckpoints []digest.Checkpoint) change.Position {

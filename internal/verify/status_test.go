@@ -100,6 +100,18 @@ func TestOldCheckpointsAreKeptWhileALateReplicaAdvances(t *testing.T) {
 	require.EqualValues(t, 20, verifier.chooseReleasedPosition(checkpoints))
 }
 
+func TestUndoRecordsTakeAtMostHalfOfTheirDisk(t *testing.T) {
+	const diskBytes, changesPerStep = 100 << 30, 120_000 * 60
+	var sealedPosition, releasedPosition change.Position
+	for range 72 * 60 {
+		sealedPosition += changesPerStep
+		freeBytes := diskBytes - uint64(sealedPosition-releasedPosition)*undoBytesPerChange
+		releasedPosition = max(releasedPosition, getUnaffordablePosition(sealedPosition, freeBytes))
+	}
+	require.InEpsilon(t, diskBytes/2, float64(sealedPosition-releasedPosition)*undoBytesPerChange, 0.01)
+	require.Zero(t, getUnaffordablePosition(1000, 0))
+}
+
 func TestTableIsComparedOnlyAtALocalizedPosition(t *testing.T) {
 	equal, pending, altered :=
 		change.TableName{Table: "equal"}, change.TableName{Table: "pending"}, change.TableName{Table: "altered"}

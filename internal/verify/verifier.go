@@ -157,7 +157,8 @@ func (v *Verifier) emitTimedMarker(ctx context.Context) error {
 	if err := v.service.markerPool.QueryRow(ctx, "SELECT clock_timestamp()").Scan(&serverTime); err != nil {
 		return err
 	}
-	if err := v.emitMarker(ctx, control.NewMarker(change.MarkerCheckpoint, nil)); err != nil {
+	previous, _ := v.markerTimes.Get()
+	if err := v.emitMarker(ctx, control.NewPeriodicCheckpoint(previous.latest, serverTime)); err != nil {
 		return err
 	}
 	v.markerTimes.Update(func(times *markerTimes) {
