@@ -21,4 +21,4 @@ connections: 800
 scans_per_transaction: 1
 hot_factor: 1
 initdb_arguments: [--data-checksums]
-postgres_settings: {shared_buffers: 1536MB, max_connections: "1000", max_wal_size: 3GB, max_slot_wal_keep_size: 5GB, checkpoint_timeout: 15min}
+postgres_settings: {shared_buffers: 1536MB, max_connections: "1000", max_wal_size: 3GB, max_slot_wal_keep_size: 5GB, wal_keep_size: 2GB, checkpoint_timeout: 15min}
