@@ -162,7 +162,10 @@ func (t *exclusiveTransaction) applyMarker(xid change.XID, marker *change.Marker
 		for index := 0; err == nil && index < len(inserts); index++ {
 			err = t.addRowChange(xid, &inserts[index])
 		}
-		return err
+		if err != nil || !t.isInScript {
+			return err
+		}
+		return t.background.waitForWrite() // skipScriptChange uses the session.
 	default:
 		t.isInScript = marker.Kind == change.MarkerScriptStart
 		return t.background.waitForWrite()

@@ -55,9 +55,12 @@ type speculation struct {
 	session  *session
 	counts   RowCounts
 
-	converter  converter
-	tableCache tableCache
-	background backgroundWrite
+	// readCount chunks of the preview have been read, and isExhausted is set if no other can be written.
+	readCount   int
+	isExhausted bool
+	converter   converter
+	tableCache  tableCache
+	background  backgroundWrite
 
 	mutex sync.Mutex
 	// chunks describes the chunks whose write has started. None is added once isAdopted is set.
@@ -91,7 +94,7 @@ func (p *Pipeline) Speculate(ctx context.Context, preview Preview) (err error) {
 		case <-writeCtx.Done():
 		}
 	})
-	if err = p.speculations.addSpeculation(inputCtx, s); err == nil {
+	if err = s.waitForTurn(inputCtx); err == nil {
 		defer p.speculations.removeSpeculation(s)
 		err = s.writeChunks(inputCtx, writeCtx, workers.Go, rollBack)
 	}
@@ -115,18 +118,50 @@ func (p *Pipeline) Speculate(ctx context.Context, preview Preview) (err error) {
 	return err
 }
 
+// waitForTurn keeps a speculation that cannot begin yet from taking the turn of an earlier one.
+func (s *speculation) waitForTurn(ctx context.Context) error {
+	after, _, err := s.preview.ReadChunk(ctx, 0)
+	if err == nil {
+		err = s.pipeline.speculations.waitForPosition(ctx, after)
+	}
+	if err != nil {
+		return err
+	}
+	return s.pipeline.speculations.addSpeculation(ctx, s)
+}
+
+// readChanges joins the next chunks of the preview to the size of a batch, because each statement on a table without a
+// key scans it. It stops before the first change that needsLogOrder, and from then on only waits for the end of ctx.
+func (s *speculation) readChanges(ctx context.Context) (after change.Position, changes []change.Change, err error) {
+	limits := s.pipeline.options.Config
+	for byteCount := 0; !s.isExhausted && len(changes) < limits.BatchSize && byteCount < int(limits.BatchBytes); s.readCount++ {
+		var chunk []change.Change
+		if after, chunk, err = s.preview.ReadChunk(ctx, s.readCount); err != nil {
+			return 0, nil, err
+		}
+		if index := slices.IndexFunc(chunk, needsLogOrder); index >= 0 {
+			chunk, s.isExhausted = chunk[:index], true
+		}
+		for index := range chunk {
+			byteCount += chunk[index].GetSize()
+		}
+		changes = append(changes, chunk...)
+	}
+	if len(changes) == 0 {
+		<-ctx.Done()
+		err = ctx.Err()
+	}
+	return after, changes, err
+}
+
 // writeChunks returns only with an error, which is that of inputCtx after an adoption.
 func (s *speculation) writeChunks(
 	inputCtx, writeCtx context.Context, startGoroutine func(func()), rollBack context.CancelCauseFunc,
 ) error {
-	for index := 0; ; index++ {
-		after, changes, err := s.preview.ReadChunk(inputCtx, index)
+	for {
+		after, changes, err := s.readChanges(inputCtx)
 		if err != nil {
 			return err
-		}
-		if slices.ContainsFunc(changes, needsLogOrder) {
-			<-inputCtx.Done()
-			return inputCtx.Err()
 		}
 		if err := s.pipeline.speculations.waitForPosition(inputCtx, after); err != nil {
 			return err

@@ -83,6 +83,7 @@ func TestOnlyTheLogDecidesWhatASpeculationCommits(t *testing.T) {
 	first, second, third := insertItem("1", "a"), insertItem("2", "b"), insertItem("3", "c")
 	const mismatch = "the log differs from the prediction"
 	g := newTarget(t)
+	g.options.Config.BatchSize = 1
 	for name, testCase := range map[string]speculationCase{
 		"other boundaries": {
 			predicted: [][]change.Change{{first}, {second, third}}, logged: [][]change.Change{{first, second}, {third, deleteItem("2")}},
