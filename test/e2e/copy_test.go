@@ -88,3 +88,30 @@ func TestDuplicateWrittenDuringTheCopyIsRepairedBeforeItsIndexIsBuilt(t *testing
 	require.True(t, pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-b"),
 		"SELECT to_regclass('item_code_key') IS NOT NULL"))
 }
+
+func TestLoadOfATableWithoutAKeyContinuesAfterARestartAndAFailover(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Settings: []string{"copy.rate=8MB", "copy.chunk_size=512KB"}, InitSQL: `
+		CREATE TABLE scan_event WITH (fillfactor = 90) AS
+		SELECT n % 20000 AS id, repeat(md5((n % 20000)::text), 30) AS content FROM generate_series(1, 40000) AS n`})
+	cluster.MustRun("start")
+	targetDSN := cluster.GetDSN(0, "cloud-a")
+	waitForLoadedChunks(t, cluster, "cloud-a")
+	harness.WaitUntil(t, "half of the rows are loaded", func() bool {
+		return pgtest.QueryValue[bool](t, targetDSN, "SELECT count(*) > 19000 FROM scan_event")
+	})
+	cluster.MustRun("throttle", "--copy", "200KB")
+	const versionSQL = "SELECT min(xmin::text::bigint) FROM scan_event"
+	loadedVersion := pgtest.QueryValue[int64](t, targetDSN, versionSQL)
+	// Each row has an equal one in the other half of the table, and these statements change one or both.
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), `
+		UPDATE scan_event SET id = -id WHERE id % 100 = 1; DELETE FROM scan_event WHERE id % 100 = 2 AND ctid > '(4000,0)'`)
+	cluster.InjectFault("restart", "onprem-0", "--only", "process")
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "DELETE FROM scan_event WHERE id % 100 = 3; ALTER TABLE scan_event ADD note text")
+	cluster.InjectFault("failover", "onprem-0")
+	cluster.MustRun("throttle", "--copy", "1GB")
+	cluster.WaitForMatch()
+	cluster.RequireIdenticalCopies()
+	require.Empty(t, cluster.ListMismatches())
+	require.Equal(t, loadedVersion, pgtest.QueryValue[int64](t, targetDSN, versionSQL))
+}

@@ -10,7 +10,8 @@
 //   - Only an update can move a row out of the ranges that remain. If it finds no row, its key is recorded, and is read
 //     after the last range unless the row has arrived by then.
 //   - An apply.Move takes values from the row of another key, so its key is queued and read again. A table without a
-//     key is read in one snapshot and receives only the changes that it lacks; its deletes wait for the last range.
+//     key is read in one snapshot and receives only the changes that it lacks; its deletes wait for the last range. If that
+//     snapshot is lost, a large table continues in another, and a resync corrects it.
 //   - A chunk is read only if the table's definition is the one that the primary had at the start of the round. DDL and
 //     TRUNCATE end a round, and are replayed while no chunk is in flight.
 //
@@ -83,7 +84,7 @@ func (c *Copier) GetProgress() Progress {
 }
 
 // Copy starts or resumes the copy; conn must come from apply.Connect. After a nil result, the copy is in
-// control.StateStreaming, or in control.StateResyncRequired if the log had a gap, a unique conflict removed a row,
+// control.StateStreaming, or in control.StateResyncRequired if the log had a gap, a table without a key lost its snapshot, a unique conflict removed a row,
 // or the rows have diverged so that a deferred constraint cannot be created.
 func (c *Copier) Copy(ctx context.Context, conn *pgx.Conn) error {
 	state, _ := c.env.Topology.Get()

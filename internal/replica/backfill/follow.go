@@ -33,6 +33,8 @@ type partialCopy struct {
 	start control.PositionRow
 	// barrier is the one under which the applier admits transactions.
 	barrier barrier
+	// defersDeletes is true beside chunks. Otherwise the snapshot of a table without a key has ended, and DDL may follow.
+	defersDeletes bool
 	// queueSnapshot is the snapshot in which the queued keys with is_read were read, or nil if that is unknown.
 	queueSnapshot *snapshot.Snapshot
 }
@@ -59,7 +61,10 @@ func (p *partialCopy) ShouldApply(xid change.XID, definition *catalog.Table) boo
 // IsScanning implements apply.PartialCopy.
 func (p *partialCopy) IsScanning(definition *catalog.Table) bool {
 	table := p.tables[definition.OID]
-	return table != nil && (table.getPhase() < tableScanned || table.getPhase() == tableScanned && table.hasKey())
+	if table == nil || table.getPhase() > tableScanned {
+		return false
+	}
+	return table.hasKey() || table.getPhase() < tableScanned && p.defersDeletes
 }
 
 // RecordUpdates saves those of keys that have no row.
@@ -138,7 +143,7 @@ func (c *Copier) applyLogToBarrier(ctx context.Context, end barrier) (barrier, e
 		return end, err
 	}
 	for _, table := range tables {
-		if !table.hasKey() && table.hasMissingKeys && table.getPhase() == tableScanned && table.storedSignature == table.signature {
+		if !table.hasKey() && table.hasMissingKeys && table.storedSignature == table.signature {
 			if err := c.applyDeferredDeletes(ctx, table); err != nil {
 				return end, err
 			}
@@ -170,6 +175,7 @@ func (c *Copier) applyLogToBarrier(ctx context.Context, end barrier) (barrier, e
 
 // applyLogBesideChunks applies the log as far as limits permits. It returns nil before DDL, TRUNCATE or a gap.
 func (c *Copier) applyLogBesideChunks(ctx context.Context, partial *partialCopy, limits *gate) error {
+	partial.defersDeletes = true
 	err := c.applyLog(ctx, partial, limits.recordCommit,
 		func(ctx context.Context, pipeline *apply.Pipeline, fragment *change.Transaction) error {
 			if apply.HasSchemaChange(fragment) {

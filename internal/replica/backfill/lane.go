@@ -70,7 +70,7 @@ func newTableLoad(table *tableState, request readRequest, settings config.Copy) 
 	load := &tableLoad{
 		tableState: table, layout: request.getLayout(), claimed: slices.Clone(table.loaded),
 		estimatedEnd: snapshot.TupleID(table.source.PageCount) * snapshot.TupleIDsPerPage,
-		needsExport:  !table.hasKey() && table.source.SizeBytes > min(int64(settings.ChunkSize), minResponseLimit),
+		needsExport:  !table.hasKey() && (len(table.loaded) > 0 || table.source.SizeBytes > min(int64(settings.ChunkSize), minResponseLimit)),
 	}
 	load.sampledTuples = float64(snapshot.TupleIDsPerPage)
 	load.sampledBytes = float64(table.source.SizeBytes) / float64(max(table.source.PageCount, 1))

@@ -52,6 +52,9 @@ const (
 		FROM merged, unnest(ranges) AS tuples`
 )
 
+// minResumedBytes of a table without a key take less time to load again than a resync does.
+const minResumedBytes = 16 << 20
+
 // tablePhase is how far the load of a table has come.
 type tablePhase int32
 
@@ -99,6 +102,12 @@ func (t *tableState) hasKey() bool {
 
 func (t *tableState) isConsistent() bool {
 	return t.getPhase() == tableSettled && t.queuedKeyCount == 0
+}
+
+// isWorthResuming reports whether a table without a key continues in a new snapshot. A row that was written between the two can
+// then be stored twice or not at all, so the copy ends with a resync, whose cost follows the number of those rows.
+func (t *tableState) isWorthResuming() bool {
+	return t.storedFile == t.source.File && t.estimateLoadedBytes() >= minResumedBytes
 }
 
 // addLoadedRange records a committed chunk, in whose snapshot the table had no tuple from tableEnd on.
@@ -201,8 +210,7 @@ func (s copyState) consolidateTables(ctx context.Context, conn *pgx.Conn) error 
 	var settledOIDs []uint32
 	for oid, table := range s {
 		phase, isCurrent := table.getPhase(), table.storedSignature == table.signature
-		// The chunks of a table without a key are of no use once their snapshot has ended.
-		isUsable := isCurrent && (table.hasKey() || phase >= tableScanned)
+		isUsable := isCurrent && (table.hasKey() || phase >= tableScanned || table.isWorthResuming())
 		switch {
 		case phase == tableEmpty:
 		case !isCurrent && table.isConsistent():
@@ -213,6 +221,8 @@ func (s copyState) consolidateTables(ctx context.Context, conn *pgx.Conn) error 
 			for _, name := range []string{"copy_chunk", "copy_missing", "copy_queue"} {
 				queries.Queue("DELETE FROM lagproof."+name+" WHERE table_oid = $1", oid)
 			}
+		case phase == tableScanning && !table.hasKey():
+			queries.Queue("UPDATE lagproof.copy_state SET has_gap = true")
 		case phase == tableScanning && table.storedFile != table.source.File && table.source.File != "":
 			// The stored rows stay, because the log keeps them current.
 			queries.Queue(collapseChunksSQL, []uint32{oid}, false, table.source.File)

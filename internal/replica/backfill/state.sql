@@ -1,7 +1,7 @@
 -- The durable state of an initial copy, on its target. The tables are dropped when the copy ends. This script also runs
 -- whenever a copy resumes, and then upgrades the state of an earlier release.
 
--- has_gap is true if the copy skipped positions that the log could not supply.
+-- has_gap is true if the copy skipped positions that the log could not supply, or read a table without a key in two snapshots.
 CREATE TABLE IF NOT EXISTS lagproof.copy_state AS SELECT false AS has_gap;
 
 -- One row for each loaded range [chunk_index, end_tuple) of tuple IDs, written in the range's own transaction. Adjacent ranges

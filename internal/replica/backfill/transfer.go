@@ -278,7 +278,7 @@ func (r *round) startExport(table *tableLoad) {
 
 // adoptExport makes exported the snapshot of table, unless that has one or the applier has passed it.
 func (r *round) adoptExport(table *tableLoad, exported exportedSnapshot) {
-	if table.exported != nil || len(table.claimed) > 0 {
+	if table.exported != nil || len(table.chunks) > 0 || table.getPhase() >= tableScanned {
 		return
 	}
 	unpin := r.gate.pinFloor(exported.Floor)
