@@ -27,7 +27,7 @@ var (
 )
 
 // BenchmarkFirstMatch measures the time from empty targets to the first match of three replicas. Each
-// baseline copies to one replica, and then computes a full checksum on both sides at once.
+// baseline copies to one replica, and then computes a full checksum on both sides: pgcopydb with its own compare data.
 func BenchmarkFirstMatch(b *testing.B) {
 	for name, data := range map[string]dataSet{
 		"narrow": {rowCount: 8_000_000, payloadSize: narrowPayload, hasSecondaryIndexes: true},
@@ -65,18 +65,25 @@ func (f *fixture) reportCopyBaselines() {
 	if _, err := exec.LookPath("pgcopydb"); err == nil {
 		dsn := f.createBaselineDatabase("pgcopydb")
 		b.ReportMetric(measureFromIdle(func() {
-			f.runPgcopydb(dsn)
-			f.requireEqualChecksums(dsn)
+			b.ReportMetric(measureSeconds(func() { f.cloneWithPgcopydb(dsn) }), "pgcopydb-clone-s")
+			f.runPgcopydb(dsn, "compare", "data")
 		}), "pgcopydb-s")
+		f.requireEqualChecksums(dsn)
 	}
+}
+
+// cloneWithPgcopydb uses as many connections as lagproof's defaults, and the binary format as lagproof does. It needs version 0.18.
+func (f *fixture) cloneWithPgcopydb(targetDSN string, arguments ...string) {
+	f.runPgcopydb(targetDSN, append([]string{
+		"clone", "--table-jobs", "8", "--index-jobs", "4", "--split-tables-larger-than", "128MB", "--use-copy-binary",
+	}, arguments...)...)
 }
 
 func (f *fixture) runPgcopydb(targetDSN string, arguments ...string) {
 	// pgcopydb signals its whole process group, so it gets its own.
-	harness.RunProgram(f.b.Context(), "setsid", append([]string{
-		"--wait", "pgcopydb", "clone", "--source", standbyHostPattern.ReplaceAllString(f.sourceDSN, ""),
-		"--target", targetDSN, "--dir", f.b.TempDir(), "--table-jobs", "8", "--split-tables-larger-than", "128MB",
-	}, arguments...)...).RequireExit(f.b, 0)
+	harness.RunProgram(f.b.Context(), "setsid", slices.Concat([]string{"--wait", "pgcopydb"}, arguments, []string{
+		"--source", standbyHostPattern.ReplaceAllString(f.sourceDSN, ""), "--target", targetDSN, "--dir", f.b.TempDir(),
+	})...).RequireExit(f.b, 0)
 }
 
 // migrateWithTimeline reports when the last replica left each step of its copy, and what the whole machine used.

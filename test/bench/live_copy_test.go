@@ -142,7 +142,7 @@ func (c *liveCopy) measurePgcopydb() {
 	require.NoError(c.b, err)
 	var snapshotName, checksum string
 	require.NoError(c.b, exporter.QueryRow(c.b.Context(), "SELECT pg_export_snapshot()").Scan(&snapshotName))
-	seconds := c.reportThroughput("copy", func() { c.runPgcopydb(dsn, "--snapshot", snapshotName) })
+	seconds := c.reportThroughput("copy", func() { c.cloneWithPgcopydb(dsn, "--snapshot", snapshotName) })
 	stopApplication()
 	c.reportFirstMatch(seconds + measureSeconds(func() {
 		var group sync.WaitGroup
