@@ -27,8 +27,8 @@ const (
 )
 
 // vacuumLockTimeoutSQL outlasts deadlock_timeout, unless that exceeds the number of milliseconds that it takes.
-const vacuumLockTimeoutSQL = `SELECT set_config('lock_timeout', (least(setting::bigint, %d) + 2000)::text, true)
-FROM pg_settings WHERE name = 'deadlock_timeout';
+const vacuumLockTimeoutSQL = `SELECT set_config('lock_timeout',
+    (least(1000 * extract(epoch FROM current_setting('deadlock_timeout')::interval), %d)::bigint + 2000)::text, true);
 `
 
 // tableLockSQL follows vacuumLockTimeoutSQL. It takes the table, the timeout and mode of its lock, and the timeout of

@@ -2,7 +2,8 @@
     SELECT casttarget, castsource FROM pg_cast
     WHERE (castsource = 'text'::regtype OR castsource = 'bpchar'::regtype AND casttarget >= 16384) AND castmethod = 'f' AND oid >= 16384
     UNION
-    SELECT oid, source_oid FROM text_cast_target JOIN pg_type ON typbasetype = type_oid
+    -- The array hides an estimate in proportion to pg_type, for which each run would allocate a hash table.
+    SELECT unnest(ARRAY(SELECT oid FROM pg_type WHERE typbasetype = type_oid)), source_oid FROM text_cast_target
 ), selected_table AS MATERIALIZED (
     SELECT oid, nspname, relname, key_index_oid, relreplident, reltuples, relpages, reltoastrelid FROM user_table WHERE relkind = 'r' AND {{table_filter}}
 )
