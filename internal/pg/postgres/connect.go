@@ -158,11 +158,18 @@ func newPasswordReloader(dsn, user, password string) func(context.Context, *pgco
 const disableTransactionTimeoutSQL = `
 	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';`
 
+// liftDatabaseLimitsSQL removes a limit on temporary files that the database sets for its applications, and that would
+// fail every large index build. One of the server protects its disk, and one of lagproof's role is meant for lagproof.
+const liftDatabaseLimitsSQL = `
+	SELECT set_config(name, '-1', false) FROM pg_settings
+	WHERE current_setting('temp_file_limit') <> '-1' AND name = 'temp_file_limit' AND source = 'database'
+		AND has_parameter_privilege(name, 'SET');`
+
 // PrepareSession makes the settings that cannot be startup parameters. RESET ALL undoes them.
 func PrepareSession(ctx context.Context, connection *pgconn.PgConn) error {
 	// The replica role keeps the application's event triggers from firing for lagproof's DDL. check reports a role
 	// that lacks the privilege.
-	err := connection.Exec(ctx, disableTransactionTimeoutSQL+"SET session_replication_role = replica").Close()
+	err := connection.Exec(ctx, disableTransactionTimeoutSQL+liftDatabaseLimitsSQL+"SET session_replication_role = replica").Close()
 	if err != nil && GetSQLState(err) != pgerrcode.InsufficientPrivilege {
 		return err
 	}

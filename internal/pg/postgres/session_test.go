@@ -56,3 +56,21 @@ func TestReplicationConnectionHasNoTransactionTimeout(t *testing.T) {
 	require.NoError(t, connection.QueryRow(t.Context(), "SHOW transaction_timeout").Scan(&timeout))
 	require.Equal(t, "0", timeout)
 }
+
+func TestOnlyTheDatabasesLimitOnTemporaryFilesIsLifted(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, pgtest.WithSetting("temp_file_limit", "1GB"))
+	for _, step := range []struct{ sql, expectedLimit string }{
+		{"SELECT", "1GB"},
+		{"ALTER DATABASE postgres SET temp_file_limit = '1MB'", "-1"},
+		{"ALTER ROLE CURRENT_USER SET temp_file_limit = '2MB'", "2MB"},
+	} {
+		pgtest.Exec(t, server.DSN(), step.sql)
+		connection, err := postgres.Connect(t.Context(), postgres.Database{DSN: server.DSN()}, "test")
+		require.NoError(t, err)
+		var limit string
+		require.NoError(t, connection.QueryRow(t.Context(), "SHOW temp_file_limit").Scan(&limit))
+		postgres.Close(connection)
+		require.Equal(t, step.expectedLimit, limit, step.sql)
+	}
+}

@@ -65,7 +65,7 @@ type lastRun struct {
 }
 
 // Follower keeps a streaming replica ready to take over. It repeats the VACUUM and ANALYZE that sessions run on the
-// primary, which the log does not carry, freezes what the initial copy has not, and warms the cache for a cutover.
+// primary, which the log does not carry, analyzes after DDL, freezes what the initial copy has not, and warms the cache for a cutover.
 type Follower struct {
 	env  *host.Environment
 	pool *pgxpool.Pool
@@ -146,12 +146,17 @@ type followerRun struct {
 	// repeatedTimes has the primary's time of the last run that needs no repetition.
 	repeatedTimes map[work]time.Time
 	freezing      freezeState
+	// definitionXID precedes each DDL statement whose tables have not been examined, or is 0 before the first poll.
+	definitionXID uint32
 	// epoch is that of the last poll.
 	epoch uint64
 }
 
 func (r *followerRun) poll(ctx context.Context, commitTime time.Time) error {
 	if err := r.freezing.measureTables(ctx, r.pool); err != nil {
+		return err
+	}
+	if err := r.analyzeAlteredTables(ctx); err != nil {
 		return err
 	}
 	state, _ := r.env.Topology.Get()
