@@ -24,10 +24,10 @@ type ProvenTablesRequest struct {
 const (
 	// replacedRowsSQL omits the rows that a reload has recorded itself.
 	replacedRowsSQL = `
-		SELECT start.position, table_schema, table_name, min(id), max(id), count(*)
+		SELECT start.position, last_quarantine_id IS NULL, table_schema, table_name, min(id), max(id), count(*)
 		FROM lagproof.resync_start AS start
 		JOIN lagproof.quarantine AS saved ON saved.position >= start.position AND reason NOT IN ('rejected', 'preserved', 'reload')
-		WHERE id > (SELECT coalesce(last_quarantine_id, 0) FROM lagproof.resync_start) GROUP BY 1, 2, 3`
+		WHERE id > (SELECT coalesce(last_quarantine_id, 0) FROM lagproof.resync_start) GROUP BY 1, 2, 3, 4`
 	recordUnprovenSQL = `
 		INSERT INTO lagproof.unproven_rows (table_schema, table_name, first_id, last_id, row_count) VALUES ($1, $2, $3, $4, $5)
 		ON CONFLICT ON CONSTRAINT unproven_rows_pkey DO UPDATE SET last_id = $4, row_count = $5, created_at = excluded.created_at`
@@ -43,9 +43,11 @@ type replacedRows struct {
 // copy without a ResyncStart records none, because its rows are evidence of nothing.
 func (s *Service) recordUnprovenRows(ctx context.Context, conn *pgx.Conn) error {
 	var request ProvenTablesRequest
+	var isOfEarlierRelease bool
 	rows, _ := conn.Query(ctx, replacedRowsSQL)
 	groups, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (group replacedRows, err error) {
-		err = row.Scan(&request.Position, &group.table.Schema, &group.table.Table, &group.firstID, &group.lastID, &group.rowCount)
+		err = row.Scan(&request.Position, &isOfEarlierRelease,
+			&group.table.Schema, &group.table.Table, &group.firstID, &group.lastID, &group.rowCount)
 		request.Tables = append(request.Tables, group.table)
 		return group, err
 	})
@@ -60,7 +62,8 @@ func (s *Service) recordUnprovenRows(ctx context.Context, conn *pgx.Conn) error 
 	}
 	var batch pgx.Batch
 	for _, group := range groups {
-		if !slices.Contains(provenTables, group.table) {
+		// An earlier release did not record which of its gaps lacked WAL.
+		if isOfEarlierRelease || !slices.Contains(provenTables, group.table) {
 			batch.Queue(recordUnprovenSQL, group.table.Schema, group.table.Table, group.firstID, group.lastID, group.rowCount)
 		}
 	}

@@ -50,21 +50,23 @@ func testFailoversWithoutResync(t *testing.T, majorVersion int) {
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(t, err)
 	load := cluster.StartLoad(200)
-	failOver := func(site string) {
+	failOver := func(site, slotPrefix string) {
 		standbyDSN := configuration.Shards[0].Copies[site]
-		harness.WaitUntil(t, "the standby has the log's slot", func() bool {
+		harness.WaitUntil(t, "the standby has the slot", func() bool {
 			pgtest.Exec(t, cluster.GetDSN(0, site), "SELECT pg_log_standby_snapshot()")
 			return pgtest.QueryValue[bool](t, selectStandby(t, standbyDSN),
-				"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ 'lagproof_log' AND NOT temporary AND "+
-					"NOT to_jsonb(pg_replication_slots) @> '{\"synced\": false}')")
+				"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ $1 AND NOT temporary AND "+
+					"NOT to_jsonb(pg_replication_slots) @> '{\"synced\": false}')", slotPrefix)
 		})
 		cluster.InjectFault("failover", site+"-0")
 		load.WaitForCommits(100)
 		cluster.RequireMatch()
 	}
-	failOver("onprem")
+	failOver("onprem", "lagproof_log")
+	failOver("cloud-a", "lagproof_hash")
+	require.NotContains(t, cluster.ReadLog("cloud-a-0"), "the feed of the digest index has a gap")
 	cluster.CutOver("cloud-a")
-	failOver("cloud-a")
+	failOver("cloud-a", "lagproof_log")
 	load.StopAndVerify()
 	require.Empty(t, cluster.ListMismatches())
 	requireGeneration(t, cluster.GetDSN(0, "cloud-b"), 1)

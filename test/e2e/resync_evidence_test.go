@@ -201,6 +201,28 @@ func TestRowsThatMayBeLostAreRestorableAndBlockACutover(t *testing.T) {
 	}
 }
 
+// Damage that turns one row of a table without a key into another keeps the row count, like the gap's own writes.
+func TestChangedRowWithoutAKeyIsNoDeleteOfTheGap(t *testing.T) {
+	t.Parallel()
+	cluster := startWithGapSchema(t)
+	dsn := cluster.GetDSN(0, "onprem")
+	expectedDigest := pgtest.QueryValue[string](t, dsn, gapDigestSQL)
+	runWithoutLogStores(cluster, func() {
+		pgtest.Exec(t, dsn, "INSERT INTO event SELECT generate_series(2001, 2500)")
+		pgtest.Exec(t, dsn, "DELETE FROM event WHERE id > 2000")
+		filedamage.FindHeap(t, cluster, "onprem", "event").ModifyContentWithoutAgent(func(content []byte) {
+			filedamage.FindText(t, content, "event-500.")[0] ^= 1
+		})
+		pgtest.Exec(t, dsn, "SELECT lagproof.confirm_start()")
+		dropLogSlot(t, cluster)
+	})
+	waitForMismatches(t, cluster, "", map[string]int{"onprem public.event extra": 1})
+	cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
+	cluster.WaitForMatch()
+	requireStdout(t, restoreRows(t, cluster, exportUnprovenRows(cluster, "event")), "Restored 1 rows")
+	requireGapDigest(t, cluster, expectedDigest)
+}
+
 func waitForCutoverRefusal(t *testing.T, cluster *harness.Cluster, message string) {
 	harness.WaitUntil(t, "each replica blocks a cutover", func() bool {
 		return strings.Count(cluster.Run("accept").Stdout, message) == len(harness.Sites)-1

@@ -52,15 +52,15 @@ func waitForFailoverFinding(t *testing.T, dsn string, options preflight.Options,
 	}, time.Minute, 50*time.Millisecond)
 }
 
-func TestStandbyThatDoesNotSynchronizeSlotsIsAnErrorOnlyForThePrimary(t *testing.T) {
+func TestStandbyThatDoesNotSynchronizeSlotsIsAnErrorForEveryCopy(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, pgtest.WithVersion(18))
 	standby := server.StartStandby(t)
 	primaryOptions := preflight.Options{IsPrimary: true}
 	waitForFailoverFinding(t, server.DSN(), primaryOptions, preflight.SeverityError, false)
-	waitForFailoverFinding(t, server.DSN(), preflight.Options{}, preflight.SeverityWarning, false)
+	waitForFailoverFinding(t, server.DSN(), preflight.Options{}, preflight.SeverityError, false)
 	require.NoError(t, standby.AlterSystem(t.Context(), "sync_replication_slots", "off"))
-	waitForFailoverFinding(t, server.DSN(), preflight.Options{}, preflight.SeverityWarning, true)
+	waitForFailoverFinding(t, server.DSN(), preflight.Options{}, preflight.SeverityError, true)
 	waitForFailoverFinding(t, server.DSN(), primaryOptions, preflight.SeverityError, true)
 }
 

@@ -10,8 +10,8 @@ FROM pg_roles, LATERAL (SELECT
         application_name LIKE '%slotsync worker' OR query ~ '^SELECT slot_name, .* WHERE failover\M')) AS has_slot_synchronization,
     EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')) AS has_synchronous_standby,
     current_setting('server_version_num')::integer / 10000 AS major_version,
-    CASE WHEN $1 THEN 'every table is then read again, and no replica serves reads until it has resynchronized'
-        ELSE 'this copy then reads every table again before its next verdict' END AS slot_loss_cost,
+    CASE WHEN $1 THEN 'no replica then serves reads until it has resynchronized' ELSE 'this copy then has no verdict until it has read the rows of the gap' END
+        || ', which takes a read of every table unless wal_keep_size on the standby has kept the WAL of the failover' AS slot_loss_cost,
     ARRAY(SELECT granted.rolname FROM pg_roles AS granted WHERE pg_has_role(granted.oid, 'USAGE')) AS group_names,
     CASE WHEN $1 AND $3 <> 'single_disk' THEN 'error' ELSE 'warning' END AS durability_severity
 ) AS server, LATERAL (VALUES
@@ -29,7 +29,7 @@ FROM pg_roles, LATERAL (SELECT
         'loses lagproof''s replication slots, because lagproof cannot keep them on a standby; ' || slot_loss_cost,
         'List each standby in the connection string, and set hot_standby_feedback, primary_slot_name and max_slot_wal_keep_size on it.'),
     (has_standby AND major_version >= 17 AND NOT has_slot_synchronization,
-        CASE WHEN $1 AND NOT $2 AND has_synchronous_standby THEN 'error' ELSE 'warning' END, 'a failover',
+        CASE WHEN NOT $2 AND has_synchronous_standby THEN 'error' ELSE 'warning' END, 'a failover',
         'loses lagproof''s replication slots, because no standby is seen to synchronize them; ' || slot_loss_cost,
         'On the standby, set sync_replication_slots, hot_standby_feedback, primary_slot_name, and dbname in primary_conninfo.'),
     (current_setting('synchronous_standby_names') ~ '\*', 'error', 'synchronous_standby_names',
