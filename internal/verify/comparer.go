@@ -1,11 +1,11 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/codec"
@@ -32,7 +32,9 @@ type replicaComparer struct {
 // checkpointPair holds what the primary and one replica sealed at the same position.
 type checkpointPair struct {
 	primary, replica digest.Checkpoint
-	comparedAt       time.Time
+	// instanceID is that of the replica's digest index.
+	instanceID uint64
+	comparedAt time.Time
 }
 
 func (p *checkpointPair) isComplete() bool { return p.primary.IsComplete && p.replica.IsComplete }
@@ -68,24 +70,49 @@ func (c *replicaComparer) followReplica(ctx context.Context) error {
 		return err
 	}
 	queue := make(chan *checkpointPair, maxQueuedPairs)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.scheduleLocalizations(ctx, cursor, queue, (*localize.Comparison).Run) })
-	group.Go(func() error {
-		request := replicaRequest{
-			Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1,
-		}
-		return checkpointsEndpoint.Receive(ctx, c.verifier.env.Client, c.agent, request, func(message []byte) error {
-			var batch checkpointBatch
-			if err := codec.Unmarshal(message, &batch); err != nil {
-				return err
+	ctx, cancel := context.WithCancelCause(ctx)
+	var group sync.WaitGroup
+	group.Go(func() { cancel(c.scheduleLocalizations(ctx, cursor, queue, (*localize.Comparison).Run)) })
+	stream := checkpointStream{
+		request: replicaRequest{Epoch: c.verifier.state.Epoch, Position: max(cursor.Position, c.verifier.getFirstPosition()) - 1},
+		queue:   queue,
+	}
+	// The localizations continue through a break of the link, but not with another index.
+	host.RunWithRetry(ctx, c.verifier.env.Logger, "read the checkpoints of "+c.agent.Site,
+		c.verifier.trackError(c.agent.Site, func(ctx context.Context) error {
+			err := c.receiveCheckpoints(ctx, &stream)
+			if rpc.GetCode(err) != "" {
+				cancel(err)
 			}
-			return c.compareBatch(ctx, batch, queue)
-		})
-	})
-	return group.Wait()
+			return err
+		}))
+	group.Wait()
+	return context.Cause(ctx)
 }
 
-func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatch, queue chan<- *checkpointPair) error {
+// checkpointStream is the progress through the checkpoints of one digest index of the replica.
+type checkpointStream struct {
+	// request has the last position that was queued.
+	request    replicaRequest
+	instanceID uint64
+	queue      chan<- *checkpointPair
+}
+
+func (c *replicaComparer) receiveCheckpoints(ctx context.Context, stream *checkpointStream) error {
+	return checkpointsEndpoint.Receive(ctx, c.verifier.env.Client, c.agent, stream.request, func(message []byte) error {
+		var batch checkpointBatch
+		if err := codec.Unmarshal(message, &batch); err != nil {
+			return err
+		}
+		if stream.instanceID = cmp.Or(stream.instanceID, batch.InstanceID); len(batch.Checkpoints) > 0 &&
+			batch.InstanceID != stream.instanceID {
+			return rpc.Errorf(rpc.CodeUnavailable, "the digest index of %s was opened again", c.agent.Site)
+		}
+		return c.compareBatch(ctx, batch, stream)
+	})
+}
+
+func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatch, stream *checkpointStream) error {
 	c.verifier.updateCopy(c.agent.Site, func(current *copyProgress) {
 		current.isCopying, current.receivedAt, current.err = batch.IsCopying, time.Now(), nil
 		if len(batch.Checkpoints) > 0 {
@@ -114,11 +141,12 @@ func (c *replicaComparer) compareBatch(ctx context.Context, batch checkpointBatc
 		if primaryCheckpoints[0].IsCatalogStale || checkpoint.IsCatalogStale {
 			continue
 		}
-		if err := host.SendValue(ctx, queue, &checkpointPair{
-			primary: primaryCheckpoints[0], replica: checkpoint, comparedAt: time.Now(),
+		if err := host.SendValue(ctx, stream.queue, &checkpointPair{
+			primary: primaryCheckpoints[0], replica: checkpoint, instanceID: batch.InstanceID, comparedAt: time.Now(),
 		}); err != nil {
 			return err
 		}
+		stream.request.Position = checkpoint.Position
 	}
 	return nil
 }

@@ -70,10 +70,6 @@ func (l *localization) needsKeys(plan localize.TablePlan) bool {
 }
 
 func (l *localization) recordRanges(ctx context.Context, report localize.RangeReport) error {
-	if l.tables[report.Table].isReported.Load() {
-		// The comparison is being repeated, and a successor may have written the table.
-		return nil
-	}
 	if err := l.flushTable(ctx, report.Table); err != nil {
 		return err
 	}
@@ -97,7 +93,7 @@ func (v *Verifier) ListDifferences(
 	agent, _ := v.env.Config.FindAgent(v.env.Node.Shard, diverged.Site)
 	lister := localize.Comparison{
 		Index: v.service.hasher, Client: v.env.Client, Replica: agent,
-		Interval: localize.Interval{Position: comparison.Position},
+		Interval: localize.Interval{Position: comparison.Position, InstanceID: replica.cursorInstanceID},
 	}
 	densest := slices.MaxFunc(diverged.Ranges, func(a, b ledger.DivergedRange) int { return cmp.Compare(a.MaxKeyCount, b.MaxKeyCount) })
 	differences, summary, err := lister.ListDifferences(ctx, diverged.Table, ranges, densest.MaxKeyCount<<densest.Range.Bits)

@@ -59,6 +59,8 @@ type replicaRequest struct {
 type checkpointBatch struct {
 	Checkpoints []digest.Checkpoint `json:"Checkpoints"`
 	IsCopying   bool                `json:"IsCopying"`
+	// InstanceID is that of the digest index that sealed Checkpoints.
+	InstanceID uint64 `json:"InstanceID"`
 	// Refusals was read after Checkpoints were sealed.
 	Refusals ledger.Refusals `json:"refusals,omitzero"`
 }
@@ -150,6 +152,7 @@ func (s *Service) streamCheckpoints(ctx context.Context, request replicaRequest,
 		batch := checkpointBatch{Checkpoints: checkpoints}
 		if len(checkpoints) > 0 {
 			after, refusals = checkpoints[len(checkpoints)-1].Position, s.readRefusals(ctx, refusals)
+			batch.InstanceID = index.GetInstanceID()
 		} else {
 			batch.IsCopying = s.replica.GetStatus().State == control.StateCopying
 		}

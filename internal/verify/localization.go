@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 	"lagproof.dev/lagproof/internal/verify/localize"
 )
@@ -24,6 +22,9 @@ const (
 	// maxLocalizationBacklog is the queue delay beyond which only the latest checkpoint is localized. A row
 	// that differs only at the skipped checkpoints keeps their verdicts of mismatch, but is not named.
 	maxLocalizationBacklog = 45 * time.Second
+	// maxBreakDuration is how long a localization keeps its progress, and its snapshots of the index, while the replica is
+	// unreachable.
+	maxBreakDuration = 5 * time.Minute
 	// buildLocalizationInterval applies while the indexes are first built, because each localization flushes them.
 	buildLocalizationInterval = 5 * time.Second
 )
@@ -131,7 +132,7 @@ func (l *localization) run(ctx context.Context) error {
 	}
 	verifier.updateCopy(site, func(current *copyProgress) {
 		current.cursor, current.releasablePosition, current.advancedAt = cursor, cursor.Position-1, time.Now()
-		current.isCursorInResync = l.pair.isResync()
+		current.isCursorInResync, current.cursorInstanceID = l.pair.isResync(), l.pair.instanceID
 		if !l.isDifferenceUnchanged() {
 			current.outcomes = l.outcomes
 		}
@@ -178,27 +179,18 @@ func (l *localization) recordTables(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	comparison := &localize.Comparison{
 		Index: service.hasher, Client: service.env.Client, Replica: l.comparer.agent,
-		Interval:    localize.Interval{Position: l.pair.primary.Position},
+		Interval: localize.Interval{Position: l.pair.primary.Position, InstanceID: l.pair.instanceID}, RetryTimeout: maxBreakDuration,
 		RangeTables: l.rangeTables, ChooseMethod: l.chooseMethod, Reserve: l.waitForTable,
 		Report: l.bufferDifferences, ReportRanges: l.recordRanges,
 		FinishTable: func(table change.TableName, outcome localize.Outcome) {
-			if !l.tables[table].isReported.Swap(true) {
-				group.Go(func() error { return l.finishTable(ctx, table, outcome) })
-			}
+			group.Go(func() error { return l.finishTable(ctx, table, outcome) })
 		},
 	}
-	comparison.Plan = func(outcomes map[change.TableName]localize.Outcome) error { return l.planTables(comparison, outcomes) }
+	comparison.Plan = func(outcomes map[change.TableName]localize.Outcome) { l.planTables(comparison, outcomes) }
 	if l.base != nil {
 		comparison.Interval.Base = l.base.primary.Position
 	}
-	group.Go(func() (err error) {
-		// The checkpoint stream detects a dead link. Restarting it for a link that only became slow would cost two
-		// round trips.
-		for err = l.runComparison(comparison, ctx); errors.Is(err, rpc.ErrIdleTimeout) && ctx.Err() == nil; {
-			err = l.runComparison(comparison, ctx)
-		}
-		return err
-	})
+	group.Go(func() error { return l.runComparison(comparison, ctx) })
 	return group.Wait()
 }
 

@@ -2,11 +2,8 @@ package verify
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/verify/ledger"
@@ -21,19 +18,11 @@ const maxBufferedDifferences = 4096
 type tableBuffer struct {
 	mutex       sync.Mutex
 	differences []localize.Difference
-	// isReported is true once the table has no further differences, and recorded is closed once the ledger has all.
-	isReported atomic.Bool
-	recorded   chan struct{}
+	// recorded is closed once the ledger has every difference.
+	recorded chan struct{}
 }
 
-// planTables is called again if the comparison is repeated.
-func (l *localization) planTables(comparison *localize.Comparison, outcomes map[change.TableName]localize.Outcome) error {
-	if l.tables != nil {
-		if !maps.Equal(outcomes, l.outcomes) {
-			return errors.New("the repeated comparison of one checkpoint gave other outcomes")
-		}
-		return nil
-	}
+func (l *localization) planTables(comparison *localize.Comparison, outcomes map[change.TableName]localize.Outcome) {
 	l.outcomes, l.tables = outcomes, map[change.TableName]*tableBuffer{}
 	for table, outcome := range outcomes {
 		if comparison.NeedsDescent(table, outcome) {
@@ -41,7 +30,6 @@ func (l *localization) planTables(comparison *localize.Comparison, outcomes map[
 		}
 	}
 	close(l.planned)
-	return nil
 }
 
 // waitForTable returns once the ledger has what every predecessor found in table, whatever they have left to write for
@@ -84,10 +72,6 @@ func (l *localization) bufferDifferences(
 	ctx context.Context, table change.TableName, differences []localize.Difference,
 ) error {
 	buffer := l.tables[table]
-	if buffer.isReported.Load() {
-		// The comparison is being repeated, and a successor may have written the table.
-		return nil
-	}
 	buffer.mutex.Lock()
 	defer buffer.mutex.Unlock()
 	buffer.differences = append(buffer.differences, differences...)

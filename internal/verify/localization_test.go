@@ -52,9 +52,10 @@ func TestUnfinishedTableDoesNotDelayOtherTables(t *testing.T) {
 		if position == 2 || position == lastPosition {
 			outcomes[invoice] = localize.OutcomeIncremental
 		}
-		err := comparison.Plan(outcomes)
+		comparison.Plan(outcomes)
+		var err error
 		if position == 1 {
-			err = errors.Join(err, waitUntilClosed(ctx, finishEvent))
+			err = waitUntilClosed(ctx, finishEvent)
 		}
 		for table, outcome := range outcomes {
 			if outcome == localize.OutcomeIncremental {

@@ -63,7 +63,8 @@ type copyProgress struct {
 	primarySealedAt time.Time
 	// receivedAt is when the last checkpointBatch arrived.
 	receivedAt time.Time
-	// cursor, isCursorInResync and outcomes describe the last localized checkpoint.
+	// The next four describe the last localized checkpoint.
+	cursorInstanceID uint64
 	isCursorInResync bool
 	cursor           ledger.Cursor
 	outcomes         map[change.TableName]localize.Outcome

@@ -23,7 +23,7 @@ func (s *store) commitWriteSet(frozen *writeSet) error {
 	}
 	records[string(stateKey)] = encodeRecord(frozen.state)
 
-	leaves, err := encodeLeafPages(db, frozen.histories)
+	leaves, err := s.encodeLeaves(frozen.histories)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (s *store) commitWriteSet(frozen *writeSet) error {
 func sortRecords(records map[string][]byte, leaves []pair) []pair {
 	pairs, leavesIndex := make([]pair, 0, len(records)+len(leaves)), 0
 	for _, key := range slices.Sorted(maps.Keys(records)) {
-		pairs = append(pairs, pair{[]byte(key), records[key]})
+		pairs = append(pairs, pair{key: []byte(key), value: records[key]})
 		if key[0] < prefixLeaves {
 			leavesIndex++
 		}

@@ -91,6 +91,9 @@ func (f *fixture) openIndex() {
 	var err error
 	f.index, err = Open(f.directory, testSecret, slog.Default())
 	require.NoError(f, err)
+	if _, isBenchmark := f.TB.(*testing.B); !isBenchmark {
+		f.index.store.splitRowCount = 1
+	}
 	f.reconcileTables()
 }
 

@@ -1,19 +1,15 @@
 package digestindex
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 )
 
-// With thousands of tables, nearly every change has a leaf page and an undo bucket of its own. So the functions of this
-// file produce their pairs in key order, from reused buffers, and read Pebble through one iterator.
+// With thousands of tables, nearly every change has a leaf page and an undo bucket of its own. So the encoders of both
+// produce their pairs in key order, from reused buffers, and read Pebble through one iterator.
 
 // pairList collects copies of pairs.
 type pairList struct {
@@ -22,78 +18,7 @@ type pairList struct {
 }
 
 func (l *pairList) addPair(key, value []byte) {
-	l.pairs = append(l.pairs, pair{l.copies.clone(key), l.copies.clone(value)})
-}
-
-type leafPage [leavesPerPage]hashtree.Sum
-
-// leafEncoder adds the terms of one table at a time to its stored leaves.
-type leafEncoder struct {
-	pairList
-	stored    *pebble.Iterator
-	pages     [1 << hashtree.LeafBits / leavesPerPage]leafPage
-	isChanged [1 << hashtree.LeafBits / leavesPerPage]bool
-	value     []byte
-}
-
-// encodeLeafPages returns the leaf pages that histories change, in key order.
-func encodeLeafPages(reader pebble.Reader, histories []*tableHistory) ([]pair, error) {
-	stored, err := reader.NewIter(&pebble.IterOptions{
-		LowerBound: []byte{prefixLeaves}, UpperBound: []byte{prefixLeaves + 1},
-	})
-	if err != nil {
-		return nil, err
-	}
-	compareTables := func(a, b *tableHistory) int { return cmp.Compare(a.tableID, b.tableID) }
-	encoder, sorted := &leafEncoder{stored: stored}, slices.SortedFunc(slices.Values(histories), compareTables)
-	for index := 0; index < len(sorted) && err == nil; index++ {
-		err = hashtree.DecodeTerms(sorted[index].terms, encoder.addTerm)
-		if id := sorted[index].tableID; err == nil && (index+1 == len(sorted) || sorted[index+1].tableID != id) {
-			err = encoder.endTable(id)
-		}
-	}
-	return encoder.pairs, errors.Join(err, stored.Close())
-}
-
-func (e *leafEncoder) addTerm(term hashtree.Term) {
-	sum := &e.pages[term.Leaf/leavesPerPage][term.Leaf%leavesPerPage]
-	*sum, e.isChanged[term.Leaf/leavesPerPage] = sum.Add(term.Sum), true
-}
-
-// endTable adds a pair for each changed page, and resets that page.
-func (e *leafEncoder) endTable(id TableID) error {
-	key := getTableKey(prefixLeaves, id, 0)
-	for pageIndex := range e.pages {
-		if !e.isChanged[pageIndex] {
-			continue
-		}
-		key[len(key)-1] = byte(pageIndex)
-		if err := e.addStoredPage(key); err != nil {
-			return err
-		}
-		e.value = e.value[:0]
-		for offset, sum := range &e.pages[pageIndex] {
-			if sum != (hashtree.Sum{}) {
-				e.value = hashtree.AppendTerm(e.value, hashtree.Term{
-					Leaf: hashtree.Leaf(pageIndex*leavesPerPage + offset), Sum: sum,
-				})
-			}
-		}
-		e.addPair(key, e.value)
-		e.pages[pageIndex], e.isChanged[pageIndex] = leafPage{}, false
-	}
-	return nil
-}
-
-func (e *leafEncoder) addStoredPage(key []byte) error {
-	if !e.stored.SeekGE(key) || !bytes.Equal(e.stored.Key(), key) {
-		return e.stored.Error()
-	}
-	terms, err := e.stored.ValueAndErr()
-	if err != nil {
-		return err
-	}
-	return hashtree.DecodeTerms(terms, e.addTerm)
+	l.pairs = append(l.pairs, pair{key: l.copies.clone(key), value: l.copies.clone(value)})
 }
 
 // historyEncoder encodes one segment at a time.
@@ -132,7 +57,10 @@ func encodeHistories(histories []*tableHistory, firstSegment uint64) ([]pair, er
 
 // addTerms keeps a term whose sum is zero, which tells a view that the leaf has undo records.
 func (e *historyEncoder) addTerms(history *tableHistory) error {
-	terms, err := e.combiner.Combine(history.terms)
+	for _, changed := range history.changes {
+		e.combiner.Add(changed.getTerm())
+	}
+	terms := e.combiner.TakeTerms()
 	e.terms = e.terms[:0]
 	for _, term := range terms {
 		e.terms = hashtree.AppendTerm(e.terms, term)
@@ -140,7 +68,7 @@ func (e *historyEncoder) addTerms(history *tableHistory) error {
 	if len(terms) > 0 {
 		e.addPair(getHistoryKey(history.segment, prefixLeaves, history.tableID), e.terms)
 	}
-	return err
+	return nil
 }
 
 func (e *historyEncoder) addTableState(history *tableHistory) error {
@@ -148,7 +76,7 @@ func (e *historyEncoder) addTableState(history *tableHistory) error {
 	if len(state) == 0 {
 		state = presentValue
 	}
-	e.pairs = append(e.pairs, pair{getHistoryKey(history.segment, prefixTableState, history.tableID), state})
+	e.pairs = append(e.pairs, pair{key: getHistoryKey(history.segment, prefixTableState, history.tableID), value: state})
 	return nil
 }
 

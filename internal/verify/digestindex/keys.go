@@ -13,6 +13,7 @@ import (
 //	'd' table                     Definition record
 //	'g' segment table             a table that was dropped in that segment
 //	'l' table page                terms of the leaves of one page
+//	'l' table 0xFF leaf           terms of the subleaves of a split leaf
 //	'm' table number              locations of rows that a gap wrote, as ascending uvarint distances
 //	'q' table keyHash key         a key that must be read again
 //	's'                           state record

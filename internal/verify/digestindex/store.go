@@ -30,6 +30,8 @@ type store struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	users     sync.WaitGroup
+	// splitRowCount is the number of rows above which a leaf is split.
+	splitRowCount int64
 	// commitMutex is held while db and rows are not at the same flush.
 	commitMutex sync.Mutex
 
@@ -49,7 +51,7 @@ func (s *storeSnapshot) release() {
 }
 
 func openStore(directory string, logger *slog.Logger) (*store, error) {
-	s := &store{directory: directory, snapshots: map[*storeSnapshot]struct{}{}}
+	s := &store{directory: directory, splitRowCount: defaultSplitRowCount, snapshots: map[*storeSnapshot]struct{}{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.options = pebblestore.NewOptions(s.ctx, directory, logger, s.cancel)
 	s.options.CacheSize = blockCacheSize

@@ -19,19 +19,26 @@ import (
 const minIngestionSize = 1 << 20
 
 // pair is a write to Pebble. An empty value is a deletion.
-type pair struct{ key, value []byte }
+type pair struct {
+	key, value []byte
+	// isAppended extends the stored value instead of replacing it.
+	isAppended bool
+}
 
 // keyWriter is a Pebble batch or file.
 type keyWriter struct {
-	setKey    func(key, value []byte) error
-	deleteKey func(key []byte) error
+	setKey, mergeKey func(key, value []byte) error
+	deleteKey        func(key []byte) error
 }
 
 func (w keyWriter) writePairs(pairs []pair) (err error) {
 	for _, next := range pairs {
-		if len(next.value) == 0 {
+		switch {
+		case len(next.value) == 0:
 			err = w.deleteKey(next.key)
-		} else {
+		case next.isAppended:
+			err = w.mergeKey(next.key, next.value)
+		default:
 			err = w.setKey(next.key, next.value)
 		}
 		if err != nil {
@@ -78,6 +85,7 @@ func (s *store) writeGroups(groups [][]pair) error {
 	defer func() { _ = batch.Close() }()
 	writer := keyWriter{
 		setKey:    func(key, value []byte) error { return batch.Set(key, value, nil) },
+		mergeKey:  func(key, value []byte) error { return batch.Merge(key, value, nil) },
 		deleteKey: func(key []byte) error { return batch.Delete(key, nil) },
 	}
 	for _, pairs := range groups {
@@ -115,5 +123,6 @@ func (s *store) writeFile(path string, pairs []pair) error {
 	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file),
 		s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	return errors.Join(keyWriter{setKey: writer.Set, deleteKey: writer.Delete}.writePairs(pairs), writer.Close())
+	err = keyWriter{setKey: writer.Set, mergeKey: writer.Merge, deleteKey: writer.Delete}.writePairs(pairs)
+	return errors.Join(err, writer.Close())
 }

@@ -47,6 +47,8 @@ type TableView struct {
 	view  *View
 	table Table
 	tree  hashtree.Tree
+	// isSplit is true for each leaf whose subleaves are stored.
+	isSplit [1 << hashtree.LeafBits]bool
 	// bucketSegments lists for each bucket the later segments that changed it.
 	bucketSegments [1 << bucketBits][]uint64
 	// oldRows caches the rows that changed after the checkpoint, and changedRows those of ScanChangedKeys.
@@ -68,8 +70,12 @@ func (v *View) OpenTable(name change.TableName) (*TableView, error) {
 
 func (v *TableView) loadTree() error {
 	reader := v.view.snapshot
-	err := scanPrefix(reader, getTableKey(prefixLeaves, v.table.ID), func(_, terms []byte) error {
-		return hashtree.DecodeTerms(terms, v.tree.Add)
+	firstKey, endKey := getTableKey(prefixLeaves, v.table.ID), getTableKey(prefixLeaves, v.table.ID, subleafPage)
+	err := scanRange(reader, firstKey, endKey, func(_, terms []byte) error {
+		return hashtree.DecodeTerms(terms, func(term hashtree.Term) {
+			v.tree.Add(term)
+			v.isSplit[term.Leaf] = term.IsSplit
+		})
 	})
 	for segment := v.view.firstSegment; segment < v.view.endSegment && err == nil; segment++ {
 		undoTerm := func(term hashtree.Term) {
@@ -87,7 +93,7 @@ func (v *TableView) loadTree() error {
 }
 
 // GetChildren returns the sums of the 2^childBits children of parent. It reads the rows of parent if
-// the children are smaller than a leaf.
+// the children are smaller than its stored leaves or subleaves.
 func (v *TableView) GetChildren(parent hashtree.Range, childBits uint8) ([]hashtree.Sum, error) {
 	if err := parent.Validate(childBits); err != nil {
 		return nil, err
@@ -96,12 +102,18 @@ func (v *TableView) GetChildren(parent hashtree.Range, childBits uint8) ([]hasht
 		return v.tree.GetChildren(parent, childBits), nil
 	}
 	children := make([]hashtree.Sum, 1<<childBits)
-	err := v.scanRows(parent, func(rowKey []byte, scanned row) error {
-		index := parent.GetChildIndex(childBits, getKeyHash(rowKey))
-		children[index] = children[index].Add(scanned.getSum())
+	addSum := func(keyHash uint32, sum hashtree.Sum) {
+		index := parent.GetChildIndex(childBits, keyHash)
+		children[index] = children[index].Add(sum)
+	}
+	if parent.Bits >= hashtree.LeafBits && parent.Bits+childBits <= hashtree.LeafBits+subleafBits &&
+		v.isSplit[hashtree.GetLeaf(parent.Prefix)] {
+		return children, v.addSubleaves(parent, addSum)
+	}
+	return children, v.scanRows(parent, func(rowKey []byte, scanned row) error {
+		addSum(getKeyHash(rowKey), scanned.getSum())
 		return nil
 	})
-	return children, err
 }
 
 // ScanKeys visits the entries of keyRange, and returns the first error of visit.

@@ -25,7 +25,6 @@ func (s *treeStore) markDirty(t *table) {
 // endSegment stores the state of each table that changed in the open segment and opens the next one.
 func (s *treeStore) endSegment() {
 	for _, t := range s.dirtyTables {
-		t.history.endTerm()
 		t.history, t.encodedState = nil, nil
 		if s.tables.byID[t.ID] != nil {
 			t.encodedState = encodeRecord(&t.TableState)
@@ -38,30 +37,35 @@ func (s *treeStore) endSegment() {
 
 // tableHistory undoes the changes of one table in one segment.
 type tableHistory struct {
-	segment                           uint64
-	tableID                           TableID
-	previousState, undoRecords, terms []byte
-	// lastTerm accumulates consecutive changes of one leaf and is not yet in terms.
-	lastTerm    hashtree.Term
-	hasLastTerm bool
+	segment                    uint64
+	tableID                    TableID
+	previousState, undoRecords []byte
+	changes                    []leafChange
 }
 
-func (h *tableHistory) addTerm(term hashtree.Term) {
-	if h.hasLastTerm && h.lastTerm.Leaf == term.Leaf {
-		h.lastTerm.Sum = h.lastTerm.Sum.Add(term.Sum)
-		return
+// leafChange is the sum of consecutive changes with one key hash.
+type leafChange struct {
+	keyHash uint32
+	sum     hashtree.Sum
+}
+
+const leafChangeSize = 32
+
+func (c leafChange) getTerm() hashtree.Term {
+	return hashtree.Term{Leaf: hashtree.GetLeaf(c.keyHash), Sum: c.sum}
+}
+
+func (h *tableHistory) addChange(keyHash uint32, sum hashtree.Sum) {
+	if last := len(h.changes) - 1; last >= 0 && h.changes[last].keyHash == keyHash {
+		h.changes[last].sum = h.changes[last].sum.Add(sum)
+	} else {
+		h.changes = append(h.changes, leafChange{keyHash, sum})
 	}
-	h.endTerm()
-	h.lastTerm, h.hasLastTerm = term, true
 }
 
-func (h *tableHistory) endTerm() {
-	if h.hasLastTerm {
-		h.terms, h.hasLastTerm = hashtree.AppendTerm(h.terms, h.lastTerm), false
-	}
+func (h *tableHistory) getSize() int {
+	return len(h.previousState) + len(h.undoRecords) + leafChangeSize*len(h.changes)
 }
-
-func (h *tableHistory) getSize() int { return len(h.previousState) + len(h.undoRecords) + len(h.terms) }
 
 // updateTree replaces previous by next in the root and in the leaf of fetched, and records in the table's open
 // history how to undo that. It returns the number of bytes by which the history grew.
@@ -73,7 +77,7 @@ func (t *table) updateTree(fetched lookup, previous, next *row) (addedSize int) 
 	history, entry := t.history, fetched.getEntry()
 	previousSize := history.getSize()
 	t.Root = t.Root.Add(difference)
-	history.addTerm(hashtree.Term{Leaf: hashtree.GetLeaf(getKeyHash(fetched.key)), Sum: difference})
+	history.addChange(getKeyHash(fetched.key), difference)
 	// No checkpoint exposes the rows of a table that is being built.
 	if t.IsBuilt && entry.undoSegment != uint32(history.segment) {
 		entry.undoSegment = uint32(history.segment)

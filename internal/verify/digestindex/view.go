@@ -59,12 +59,21 @@ func (x *Index) OpenView(position change.Position) (*View, error) {
 // Close releases the view and its table views.
 func (v *View) Close() { v.index.store.closeSnapshot(v.snapshot) }
 
+// GetInstanceID returns a random number that changes whenever the index is opened.
+func (x *Index) GetInstanceID() uint64 { return x.factory.instanceID }
+
+// GetInstanceID returns that of the view's index.
+func (v *View) GetInstanceID() uint64 { return v.index.GetInstanceID() }
+
 // GetTables returns the tables in name order.
 func (v *View) GetTables() []digest.TableSummary { return v.summaries }
 
 // read calls access while the index is open, and stops the index if access finds it corrupt.
 func (v *View) read(access func() error) error {
-	err := v.index.store.use(access)
+	return v.failIfCorrupt(v.index.store.use(access))
+}
+
+func (v *View) failIfCorrupt(err error) error {
 	if errors.Is(err, ErrCorrupt) {
 		return v.index.store.fail(err)
 	}

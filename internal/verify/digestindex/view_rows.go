@@ -2,7 +2,6 @@ package digestindex
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
@@ -21,9 +20,6 @@ type undoCache struct {
 // splitByBucket calls visit with the row key bounds of the parts of keyRange. Only the first bucket of a
 // part has undo records.
 func (v *TableView) splitByBucket(keyRange hashtree.Range, visit func(lowerBound, upperBound []byte) error) error {
-	getBound := func(keyHash uint32) []byte {
-		return binary.BigEndian.AppendUint32(getTableKey(prefixRow, v.table.ID), keyHash)
-	}
 	err := keyRange.Validate(0)
 	partBits := bucketBits - min(bucketBits, keyRange.Bits)
 	for index := 0; err == nil && index < 1<<partBits; index++ {
@@ -35,7 +31,9 @@ func (v *TableView) splitByBucket(keyRange hashtree.Range, visit func(lowerBound
 		for index+1 < 1<<partBits && isUnchanged(index+1) {
 			index++
 		}
-		err = visit(getBound(first.Prefix), getPrefixEnd(getBound(keyRange.GetChild(partBits, index).GetLastHash())))
+		lowerBound, _ := getRowBounds(v.table.ID, first)
+		_, upperBound := getRowBounds(v.table.ID, keyRange.GetChild(partBits, index))
+		err = visit(lowerBound, upperBound)
 	}
 	return err
 }
@@ -50,21 +48,26 @@ func (v *TableView) scanRows(keyRange hashtree.Range, visit func(rowKey []byte, 
 func (v *TableView) readRows(
 	keyCount int, getKey func(index int) []byte, visit func(index int, found row) error,
 ) error {
-	return v.view.read(func() error {
-		values, copies := make([][]byte, keyCount), arena{}
-		err := v.view.snapshot.rows.FindValues(runstore.Query{
+	values, err := v.findLatestValues(keyCount, getKey)
+	for index := 0; index < keyCount && err == nil; index++ {
+		var found row
+		if found, err = v.decodeRow(getKey(index), values[index]); err == nil {
+			err = visit(index, found)
+		}
+	}
+	return v.view.failIfCorrupt(err)
+}
+
+// findLatestValues returns the stored values of keyCount ascending row keys, which can be newer than the checkpoint.
+func (v *TableView) findLatestValues(keyCount int, getKey func(index int) []byte) ([][]byte, error) {
+	values, copies := make([][]byte, keyCount), arena{}
+	return values, v.view.read(func() error {
+		return v.view.snapshot.rows.FindValues(runstore.Query{
 			KeyCount: keyCount, GetKey: getKey, Visit: func(index int, value []byte) bool {
 				values[index] = copies.clone(value)
 				return false
 			},
 		})
-		for index := 0; index < keyCount && err == nil; index++ {
-			var found row
-			if found, err = v.decodeRow(getKey(index), values[index]); err == nil {
-				err = visit(index, found)
-			}
-		}
-		return err
 	})
 }
 

@@ -2,12 +2,14 @@ package localize
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/verify/digest"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
@@ -22,13 +24,15 @@ type Comparison struct {
 	Client   *rpc.Client
 	Replica  config.Node
 	Interval Interval
+	// RetryTimeout is how long a call is repeated while the replica is unreachable.
+	RetryTimeout time.Duration
 	// RangeTables have differences that were last reported as ranges. They are compared even with OutcomeUnchanged.
 	RangeTables map[change.TableName]bool
 	// Plan receives the outcomes other than OutcomeEqual before any other call.
-	Plan func(map[change.TableName]Outcome) error
+	Plan func(map[change.TableName]Outcome)
 	// ChooseMethod is called for each table for which NeedsDescent is true, and may block.
 	ChooseMethod func(context.Context, TablePlan) (Method, error)
-	// Report receives differences of one table, from several goroutines and in no particular order.
+	// Report receives differences of one table, from several goroutines, in no particular order and possibly twice.
 	Report func(context.Context, change.TableName, []Difference) error
 	// ReportRanges replaces every Report of a table.
 	ReportRanges func(context.Context, RangeReport) error
@@ -67,7 +71,7 @@ func (c *Comparison) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	responses, err := tablesEndpoint.Call(ctx, c.Client, c.Replica, tablesRequest{Interval: c.Interval, Tables: states})
+	responses, err := callReplica(ctx, c, tablesEndpoint, tablesRequest{Interval: c.Interval, Tables: states})
 	if err != nil {
 		return err
 	}
@@ -75,9 +79,7 @@ func (c *Comparison) Run(ctx context.Context) error {
 	for name, response := range responses {
 		outcomes[name] = response.Outcome
 	}
-	if err := c.Plan(outcomes); err != nil {
-		return err
-	}
+	c.Plan(outcomes)
 	group, ctx := errgroup.WithContext(ctx)
 	exchanges := semaphore.NewWeighted(maxConcurrentTables)
 	group.SetLimit(maxConcurrentTables + len(c.RangeTables))
@@ -102,16 +104,16 @@ func (c *Comparison) compareTable(
 		return nil
 	}
 	tableDescent := c.newDescent(getTableInterval(summary.Name, c.Interval, method.Outcome), summary, exchanges)
-	request := childrenRequest{Interval: tableDescent.interval, Parents: []hashtree.Range{{}}, ChildBits: firstLevelBits}
-	var differing [][]differingRange
+	root := []hashtree.Range{{}}
+	var differing []differingRange
 	if method.Outcome == response.Outcome {
-		differing, err = tableDescent.compareChildren(request, [][]rangeChange{response.Children})
+		differing, err = tableDescent.compareChildren(root, [][]rangeChange{response.Children})
 	} else {
-		differing, err = tableDescent.findDifferingChildren(ctx, request)
+		differing, err = tableDescent.findDifferingChildren(ctx, root)
 	}
 	var report RangeReport
 	if err == nil && !method.NeedsKeys {
-		report, err = tableDescent.summarizeRanges(ctx, differing[0], method.HasRanges)
+		report, err = tableDescent.summarizeRanges(ctx, differing, method.HasRanges)
 	}
 	switch {
 	case err != nil:
@@ -119,10 +121,30 @@ func (c *Comparison) compareTable(
 		report.RootDifference = rootDifference
 		err = c.ReportRanges(ctx, report)
 	default:
-		err = tableDescent.descend(ctx, differing, firstLevelBits)
+		err = tableDescent.descend(ctx, differing)
 	}
 	if err == nil {
 		c.FinishTable(summary.Name, method.Outcome)
 	}
 	return err
+}
+
+// retryCall repeats call after a network failure, so that a break of the link costs one request.
+func (c *Comparison) retryCall(ctx context.Context, call func() error) error {
+	backoff := host.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
+	for endTime := time.Now().Add(c.RetryTimeout); ; {
+		if err := call(); err == nil || rpc.GetCode(err) != "" || !time.Now().Before(endTime) || backoff.Sleep(ctx) != nil {
+			return err
+		}
+	}
+}
+
+func callReplica[Request, Response any](
+	ctx context.Context, c *Comparison, endpoint rpc.Endpoint[Request, Response], request Request,
+) (response Response, err error) {
+	err = c.retryCall(ctx, func() error {
+		response, err = endpoint.Call(ctx, c.Client, c.Replica, request)
+		return err
+	})
+	return response, err
 }

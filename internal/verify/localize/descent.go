@@ -20,13 +20,13 @@ import (
 const (
 	// firstLevelBits is the prefix length of the ranges in the first response.
 	firstLevelBits = 12
-	// childBits divides the 20 bits below the first level into equal steps.
-	childBits = 4
-	// Without a base, a range is listed once it has at most maxListedRows, or maxListedDenseRows if denseFraction of its
-	// siblings differ, because a further split would then exclude too few rows.
-	maxListedRows       = 2048
+	// A range of the first level is split by secondLevelBits, to the stored subleaves, and a smaller one by childBits.
+	secondLevelBits = 8
+	childBits       = 4
+	// Without a base, a range is listed once it has at most maxListedRows, or maxListedDenseRows if so many rows differ that
+	// a split would exclude too few.
+	maxListedRows       = 4096
 	maxListedDenseRows  = 65536
-	denseFraction       = 0.9
 	maxRangesPerRequest = 4096
 	// maxSplitRowsPerRequest bounds the rows under a childrenRequest, and maxKeysPerRequest a keysRequest.
 	maxSplitRowsPerRequest = 1 << 24
@@ -80,7 +80,7 @@ func (c Comparison) newCollector(
 		slices.SortFunc(collected, func(a, b Difference) int {
 			return cmp.Or(cmp.Compare(a.KeyHash, b.KeyHash), bytes.Compare(a.Key, b.Key))
 		})
-		return collected
+		return slices.CompactFunc(collected, func(a, b Difference) bool { return bytes.Equal(a.Key, b.Key) })
 	}
 }
 
@@ -111,21 +111,19 @@ func (d *descent) appendRange(batches []*rangeBatch, added differingRange, maxRo
 	return batches
 }
 
-// descend reports the keys of each group of siblings, which are the differing ones among 2^siblingBits. With a base it
-// splits no range, because the changed keys are read without the others.
-func (d *descent) descend(ctx context.Context, groups [][]differingRange, siblingBits uint8) error {
+// descend reports the keys of differing. With a base it splits no range, because the changed keys are read without the
+// others.
+func (d *descent) descend(ctx context.Context, differing []differingRange) error {
+	maxRowCount := int64(maxListedRows)
+	if *d.density.Load() > maxSketchedDensity {
+		maxRowCount = maxListedDenseRows
+	}
 	var listedBatches, splitBatches []*rangeBatch
-	for _, siblings := range groups {
-		maxRowCount := int64(maxListedRows)
-		if float64(len(siblings)) >= denseFraction*float64(int(1)<<siblingBits) {
-			maxRowCount = maxListedDenseRows
-		}
-		for _, sibling := range siblings {
-			if d.interval.Base != 0 || sibling.rowCount <= maxRowCount || sibling.Bits == hashtree.MaxBits {
-				listedBatches = d.appendRange(listedBatches, sibling, maxKeysPerRequest)
-			} else {
-				splitBatches = d.appendRange(splitBatches, sibling, maxSplitRowsPerRequest)
-			}
+	for _, next := range differing {
+		if d.interval.Base != 0 || next.rowCount <= maxRowCount || next.Bits == hashtree.MaxBits {
+			listedBatches = d.appendRange(listedBatches, next, maxKeysPerRequest)
+		} else {
+			splitBatches = d.appendRange(splitBatches, next, maxSplitRowsPerRequest)
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -141,32 +139,37 @@ func (d *descent) descend(ctx context.Context, groups [][]differingRange, siblin
 
 // newChildrenRequest returns the request for the next level below parents, which have the same length.
 func (d *descent) newChildrenRequest(parents []hashtree.Range) childrenRequest {
-	bitCount := min(childBits, hashtree.MaxBits-parents[0].Bits)
-	if parents[0].Bits < firstLevelBits {
-		bitCount = firstLevelBits - parents[0].Bits
+	request := childrenRequest{Interval: d.interval, Parents: parents}
+	switch parentBits := parents[0].Bits; {
+	case parentBits < firstLevelBits:
+		request.ChildBits = firstLevelBits - parentBits
+	case parentBits == firstLevelBits:
+		request.ChildBits = secondLevelBits
+	default:
+		request.ChildBits = min(childBits, hashtree.MaxBits-parentBits)
 	}
-	return childrenRequest{Interval: d.interval, Parents: parents, ChildBits: bitCount}
+	return request
 }
 
 func (d *descent) splitRanges(ctx context.Context, parents []hashtree.Range) error {
-	request := d.newChildrenRequest(parents)
-	differing, err := d.findDifferingChildren(ctx, request)
+	differing, err := d.findDifferingChildren(ctx, parents)
 	if err != nil {
 		return err
 	}
-	return d.descend(ctx, differing, request.ChildBits)
+	return d.descend(ctx, differing)
 }
 
-func (d *descent) findDifferingChildren(ctx context.Context, request childrenRequest) ([][]differingRange, error) {
-	replicaChildren, err := childrenEndpoint.Call(ctx, d.Client, d.Replica, request)
+func (d *descent) findDifferingChildren(ctx context.Context, parents []hashtree.Range) ([]differingRange, error) {
+	replicaChildren, err := callReplica(ctx, d.Comparison, childrenEndpoint, d.newChildrenRequest(parents))
 	if err != nil {
 		return nil, err
 	}
-	return d.compareChildren(request, replicaChildren)
+	return d.compareChildren(parents, replicaChildren)
 }
 
-// compareChildren returns the differing children of each parent of request.
-func (d *descent) compareChildren(request childrenRequest, replicaChildren [][]rangeChange) ([][]differingRange, error) {
+// compareChildren returns the children of parents that differ from replicaChildren, in order.
+func (d *descent) compareChildren(parents []hashtree.Range, replicaChildren [][]rangeChange) ([]differingRange, error) {
+	request := d.newChildrenRequest(parents)
 	primaryChildren, err := readChildren(d.Index, request)
 	if err != nil {
 		return nil, err
@@ -174,14 +177,13 @@ func (d *descent) compareChildren(request childrenRequest, replicaChildren [][]r
 	if len(replicaChildren) != len(primaryChildren) {
 		return nil, errMalformedResponse
 	}
-	groups := make([][]differingRange, len(request.Parents))
-	for parentIndex, parent := range request.Parents {
+	var differing []differingRange
+	for parentIndex, parent := range parents {
 		for _, child := range selectDiffering(primaryChildren[parentIndex], replicaChildren[parentIndex]) {
-			groups[parentIndex] = append(groups[parentIndex],
-				differingRange{parent.GetChild(request.ChildBits, child.ChildIndex), child.RowCount})
+			differing = append(differing, differingRange{parent.GetChild(request.ChildBits, child.ChildIndex), child.RowCount})
 		}
 	}
-	return groups, nil
+	return differing, nil
 }
 
 // selectDiffering returns, in order, the children whose changes differ, each with its greatest row count.

@@ -2,6 +2,7 @@ package localize
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -40,16 +41,24 @@ func (d *descent) exchangeLists(ctx context.Context, view changeView, batch *ran
 			return err
 		}
 		var primaryOnlyKeys []change.Tuple
-		err = keysEndpoint.Receive(ctx, d.Client, d.Replica, request, func(message []byte) error {
-			response, err := compressed.Unmarshal[keysResponse](message)
-			if err != nil {
+		var reportError error
+		reportMessage := func(message []byte) error {
+			var response keysResponse
+			if response, reportError = compressed.Unmarshal[keysResponse](message); reportError == nil {
+				batch.unmatchedCount += response.countUnmatched()
+				primaryOnlyKeys = append(primaryOnlyKeys, response.listPrimaryOnlyKeys(keysByFingerprint)...)
+				reportError = d.reportEntries(ctx, view, response.Entries)
+			}
+			return reportError
+		}
+		err = d.retryCall(ctx, func() error {
+			primaryOnlyKeys = nil
+			if err := keysEndpoint.Receive(ctx, d.Client, d.Replica, request, reportMessage); reportError == nil {
 				return err
 			}
-			batch.unmatchedCount += response.countUnmatched()
-			primaryOnlyKeys = append(primaryOnlyKeys, response.listPrimaryOnlyKeys(keysByFingerprint)...)
-			return d.reportEntries(ctx, view, response.Entries)
+			return nil
 		})
-		if err != nil {
+		if err = cmp.Or(err, reportError); err != nil {
 			return err
 		}
 		if err := d.reportKeys(ctx, view, primaryOnlyKeys); err != nil {
@@ -105,7 +114,7 @@ func (d *descent) reportKeys(ctx context.Context, view changeView, keys []change
 	if len(keys) == 0 {
 		return nil
 	}
-	entries, err := entriesEndpoint.Call(ctx, d.Client, d.Replica, entriesRequest{Interval: d.interval, Keys: keys})
+	entries, err := callReplica(ctx, d.Comparison, entriesEndpoint, entriesRequest{Interval: d.interval, Keys: keys})
 	if err != nil {
 		return err
 	}

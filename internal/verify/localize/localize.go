@@ -36,6 +36,9 @@ type Index interface {
 type Interval struct {
 	Base     change.Position `json:"Base"`
 	Position change.Position `json:"Position"`
+	// InstanceID is that of the replica's index that sealed both. After a failover, another index can seal the same
+	// positions with other rows.
+	InstanceID uint64 `json:"InstanceID"`
 }
 
 // Version is what one copy holds under a key.

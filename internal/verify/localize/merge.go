@@ -57,7 +57,7 @@ func (v changeView) packEntries(ranges []hashtree.Range) (packed packedEntries, 
 }
 
 func (r responder) scanEntries(_ context.Context, request scanRequest) (message []byte, err error) {
-	err = readChanges(r.index, request.Interval, func(view changeView) error {
+	err = readChanges(r.bindIndex(request.Interval.Interval), request.Interval, func(view changeView) error {
 		packed, err := view.packEntries(request.Ranges)
 		if err == nil {
 			message, err = compressed.Marshal(packed)
@@ -69,7 +69,7 @@ func (r responder) scanEntries(_ context.Context, request scanRequest) (message 
 
 // mergeEntries reports the differences of batch, without their Columns.
 func (d *descent) mergeEntries(ctx context.Context, view changeView, batch *rangeBatch) error {
-	message, err := scanEndpoint.Call(ctx, d.Client, d.Replica, scanRequest{Interval: d.interval, Ranges: batch.ranges})
+	message, err := callReplica(ctx, d.Comparison, scanEndpoint, scanRequest{Interval: d.interval, Ranges: batch.ranges})
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/verify/digest"
@@ -95,11 +94,9 @@ func (d *descent) sampleDifferences(
 			sample = getDifferences()
 			return sample, keysPerRow * float64(len(sample)) / float64(max(1, batch.rowCount)), err
 		}
-		children, err := d.findDifferingChildren(ctx, d.newChildrenRequest(batch.ranges))
-		if err != nil {
+		if differing, err = d.findDifferingChildren(ctx, batch.ranges); err != nil {
 			return nil, 0, err
 		}
-		differing = slices.Concat(children...)
 		keysPerRow *= sumRowCounts(differing) / float64(batch.rowCount)
 	}
 }
@@ -117,7 +114,7 @@ func sumRowCounts(ranges []differingRange) (total float64) {
 func (c *Comparison) ListDifferences(
 	ctx context.Context, table change.TableName, ranges []hashtree.Range, tableKeyCount int64,
 ) ([]Difference, *digest.TableSummary, error) {
-	interval := Interval{Position: c.Interval.Position}
+	interval := Interval{Position: c.Interval.Position, InstanceID: c.Interval.InstanceID}
 	states, err := loadTableStates(c.Index, interval)
 	if err != nil {
 		return nil, nil, err

@@ -68,6 +68,25 @@ type entriesRequest struct {
 
 type responder struct{ index Index }
 
+// boundIndex refuses the views of an index with another instanceID.
+type boundIndex struct {
+	index      Index
+	instanceID uint64
+}
+
+func (r responder) bindIndex(interval Interval) Index {
+	return boundIndex{r.index, interval.InstanceID}
+}
+
+func (b boundIndex) OpenView(position change.Position) (*digestindex.View, error) {
+	view, err := b.index.OpenView(position)
+	if err == nil && view.GetInstanceID() != b.instanceID {
+		view.Close()
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "another digest index has sealed position %d", position)
+	}
+	return view, err
+}
+
 // RegisterEndpoints lets the primary's agent compare its copy with index.
 func RegisterEndpoints(server *rpc.Server, index Index) {
 	handlers := responder{index}
@@ -88,7 +107,7 @@ func getTableInterval(table change.TableName, interval Interval, outcome Outcome
 }
 
 func (r responder) compareTables(_ context.Context, request tablesRequest) (map[change.TableName]tableResponse, error) {
-	states, err := loadTableStates(r.index, request.Interval)
+	states, err := loadTableStates(r.bindIndex(request.Interval), request.Interval)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +124,7 @@ func (r responder) compareTables(_ context.Context, request tablesRequest) (map[
 		}
 		if response.Outcome.hasChanges() {
 			interval := getTableInterval(name, request.Interval, response.Outcome)
-			err := readChanges(r.index, interval, func(view changeView) (err error) {
+			err := readChanges(r.bindIndex(request.Interval), interval, func(view changeView) (err error) {
 				response.Children, err = view.getChangedChildren(hashtree.Range{}, firstLevelBits)
 				return err
 			})
@@ -121,7 +140,7 @@ func (r responder) compareTables(_ context.Context, request tablesRequest) (map[
 }
 
 func (r responder) listChildren(_ context.Context, request childrenRequest) ([][]rangeChange, error) {
-	return readChildren(r.index, request)
+	return readChildren(r.bindIndex(request.Interval.Interval), request)
 }
 
 func readChildren(index Index, request childrenRequest) ([][]rangeChange, error) {
@@ -135,7 +154,7 @@ func readChildren(index Index, request childrenRequest) ([][]rangeChange, error)
 }
 
 func (r responder) compareKeys(_ context.Context, request keysRequest, send func([]byte) error) error {
-	return readChanges(r.index, request.Interval, func(view changeView) error {
+	return readChanges(r.bindIndex(request.Interval.Interval), request.Interval, func(view changeView) error {
 		for ranges := request.Ranges; len(ranges) > 0; {
 			var response keysResponse
 			for ; len(ranges) > 0 && len(response.Entries) < minResponseEntries; ranges = ranges[1:] {
@@ -192,7 +211,7 @@ func (r *keysResponse) addRange(view changeView, primary rangeFingerprints, prim
 
 func (r responder) listEntries(_ context.Context, request entriesRequest) (entries []entry, err error) {
 	request.Interval.Base = 0
-	err = readChanges(r.index, request.Interval, func(view changeView) (err error) {
+	err = readChanges(r.bindIndex(request.Interval.Interval), request.Interval, func(view changeView) (err error) {
 		entries, err = view.getEntries(request.Keys)
 		return err
 	})

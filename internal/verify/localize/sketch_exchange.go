@@ -77,7 +77,7 @@ func (d *descent) exchangeSketch(ctx context.Context, view changeView, batch *ra
 	if err != nil {
 		return false, err
 	}
-	message, err := sketchEndpoint.Call(ctx, d.Client, d.Replica, request)
+	message, err := callReplica(ctx, d.Comparison, sketchEndpoint, request)
 	if err != nil || len(message) == 0 {
 		return false, err
 	}
@@ -100,7 +100,7 @@ func (r responder) compareSketch(_ context.Context, request sketchRequest) (mess
 	if !request.Sketch.isValid() {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "a sketch of %d bytes has incomplete partitions", len(request.Sketch))
 	}
-	err = readChanges(r.index, request.Interval, func(view changeView) error {
+	err = readChanges(r.bindIndex(request.Interval.Interval), request.Interval, func(view changeView) error {
 		list, err := view.scanIntoSketch(request.Ranges, request.Sketch)
 		unmatched := request.Sketch.extractFingerprints()
 		if err != nil || unmatched == nil {

@@ -6,13 +6,14 @@ import (
 	"slices"
 )
 
-// LeafBits is the prefix length of the smallest ranges whose sums are stored. The sum of a smaller
-// range is computed from its rows.
+// LeafBits is the prefix length of the smallest ranges whose sums are stored for every table.
 const LeafBits = 12
 
 const (
-	leafCount       = 1 << LeafBits
-	encodedTermSize = 2 + 3*8
+	leafCount = 1 << LeafBits
+	// EncodedTermSize is the length of what AppendTerm appends.
+	EncodedTermSize = 2 + 3*8
+	splitFlag       = 1 << 15
 )
 
 // Leaf is the index of a range with LeafBits bits.
@@ -26,11 +27,16 @@ func GetLeaf(keyHash uint32) Leaf {
 // Term is an amount to add to one leaf. A list of terms represents a change of a tree, or a sparse tree.
 type Term struct {
 	Leaf Leaf
-	Sum  Sum
+	// IsSplit marks a stored leaf whose parts have stored sums too.
+	IsSplit bool
+	Sum     Sum
 }
 
 // AppendTerm appends the encoding of term to buffer.
 func AppendTerm(buffer []byte, term Term) []byte {
+	if term.IsSplit {
+		term.Leaf |= splitFlag
+	}
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(term.Leaf))
 	buffer = binary.BigEndian.AppendUint64(buffer, term.Sum.High)
 	buffer = binary.BigEndian.AppendUint64(buffer, term.Sum.Low)
@@ -39,15 +45,15 @@ func AppendTerm(buffer []byte, term Term) []byte {
 
 // DecodeTerms calls visit for each term that AppendTerm wrote to data.
 func DecodeTerms(data []byte, visit func(Term)) error {
-	if len(data)%encodedTermSize != 0 {
-		return fmt.Errorf("length %d of encoded terms is not a multiple of %d", len(data), encodedTermSize)
+	if len(data)%EncodedTermSize != 0 {
+		return fmt.Errorf("length %d of encoded terms is not a multiple of %d", len(data), EncodedTermSize)
 	}
-	for encoded := range slices.Chunk(data, encodedTermSize) {
+	for encoded := range slices.Chunk(data, EncodedTermSize) {
 		leaf := Leaf(binary.BigEndian.Uint16(encoded))
-		if leaf >= leafCount {
+		if leaf&^splitFlag >= leafCount {
 			return fmt.Errorf("leaf %d is outside [0, %d)", leaf, leafCount)
 		}
-		visit(Term{Leaf: leaf, Sum: Sum{
+		visit(Term{Leaf: leaf &^ splitFlag, IsSplit: leaf&splitFlag != 0, Sum: Sum{
 			High:  binary.BigEndian.Uint64(encoded[2:]),
 			Low:   binary.BigEndian.Uint64(encoded[10:]),
 			Count: int64(binary.BigEndian.Uint64(encoded[18:])),
@@ -63,21 +69,24 @@ type Combiner struct {
 	positions [leafCount]uint16
 }
 
-// Combine returns one term for each leaf that occurs in the encoded terms. The result is valid until the next call.
-func (c *Combiner) Combine(data []byte) ([]Term, error) {
-	for _, term := range c.terms {
+// Add adds term to that of its leaf.
+func (c *Combiner) Add(term Term) {
+	if position := c.positions[term.Leaf]; position > 0 {
+		c.terms[position-1].Sum = c.terms[position-1].Sum.Add(term.Sum)
+		return
+	}
+	c.terms = append(c.terms, term)
+	c.positions[term.Leaf] = uint16(len(c.terms))
+}
+
+// TakeTerms removes and returns one term for each leaf that Add has received. The result is valid until the next Add.
+func (c *Combiner) TakeTerms() []Term {
+	terms := c.terms
+	for _, term := range terms {
 		c.positions[term.Leaf] = 0
 	}
-	c.terms = c.terms[:0]
-	err := DecodeTerms(data, func(term Term) {
-		if position := c.positions[term.Leaf]; position > 0 {
-			c.terms[position-1].Sum = c.terms[position-1].Sum.Add(term.Sum)
-			return
-		}
-		c.terms = append(c.terms, term)
-		c.positions[term.Leaf] = uint16(len(c.terms))
-	})
-	return c.terms, err
+	c.terms = terms[:0]
+	return terms
 }
 
 // Tree holds every leaf of a table. Inner nodes are computed on request.
