@@ -201,6 +201,9 @@ func (x *Index) Close() error {
 	return x.store.close()
 }
 
+// StopWaitingForSpace makes the index fail on a full disk, where a flush would otherwise wait for free space.
+func (x *Index) StopWaitingForSpace() { x.store.stopWaitingForSpace() }
+
 // Context ends when the index is closed or has failed. Its cause is the reason.
 func (x *Index) Context() context.Context {
 	return x.store.ctx

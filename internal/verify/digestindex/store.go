@@ -30,6 +30,8 @@ type store struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	users     sync.WaitGroup
+	// stopWaitingForSpace makes each write to a full disk fail.
+	stopWaitingForSpace context.CancelFunc
 	// splitRowCount is the number of rows above which a leaf is split.
 	splitRowCount int64
 	// commitMutex is held while db and rows are not at the same flush.
@@ -53,7 +55,9 @@ func (s *storeSnapshot) release() {
 func openStore(directory string, logger *slog.Logger) (*store, error) {
 	s := &store{directory: directory, splitRowCount: defaultSplitRowCount, snapshots: map[*storeSnapshot]struct{}{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.options = pebblestore.NewOptions(s.ctx, directory, logger, s.cancel)
+	spaceCtx, stopWaitingForSpace := context.WithCancel(s.ctx)
+	s.stopWaitingForSpace = stopWaitingForSpace
+	s.options = pebblestore.NewOptions(spaceCtx, directory, logger, s.cancel)
 	s.options.CacheSize = blockCacheSize
 	s.options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Digests are incompressible. The other levels inherit these settings.

@@ -150,6 +150,7 @@ func (s *Service) runIndex(ctx context.Context) error {
 func (s *Service) maintainIndex(parent context.Context, index *digestindex.Index) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
+	defer context.AfterFunc(parent, index.StopWaitingForSpace)()
 	defer context.AfterFunc(index.Context(), func() { cancel(context.Cause(index.Context())) })()
 
 	server, err := probeServer(ctx, s.pool)
