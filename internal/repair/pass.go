@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/replica"
 	"lagproof.dev/lagproof/internal/verify"
+	"lagproof.dev/lagproof/internal/verify/digestindex"
 	"lagproof.dev/lagproof/internal/verify/ledger"
 )
 
@@ -215,11 +216,23 @@ func (p *pass) newBatch(rows []ledger.DivergedRow) batch {
 		}
 		part := parts[len(parts)-1]
 		part.Items = append(part.Items, item{Key: row.Key})
-		isDamaged := row.Differences[p.site].IsReplicaDamaged ||
-			p.site == p.policy.primarySite && row.IsPrimaryDamaged()
-		part.NeedsReindex = part.NeedsReindex || isDamaged && !p.reindexedTables[row.Table]
+		part.NeedsReindex = part.NeedsReindex || p.mayHaveStaleEntries(row) && !p.reindexedTables[row.Table]
 	}
 	return parts
+}
+
+// mayHaveStaleEntries reports whether the target's damage at row can have left index entries that point to no tuple. It
+// has not if only a value is wrong, because the entries of a deleted tuple go by its TID. A row that the log has written
+// is no such case: its page can have reverted to an older image.
+func (p *pass) mayHaveStaleEntries(row ledger.DivergedRow) bool {
+	difference := row.Differences[p.peer.Site]
+	target, donor, isDamaged := difference.Replica, difference.Primary, difference.IsReplicaDamaged
+	if p.site == p.policy.primarySite {
+		target, donor, isDamaged = donor, target, row.IsPrimaryDamaged()
+	}
+	hasOnlyWrongValue := len(row.KeyColumns) > 0 && target.Sum.Count == 1 && donor.Sum.Count == 1 &&
+		target.Origin == digestindex.OriginScrub && donor.Origin != digestindex.OriginWAL
+	return isDamaged && !hasOnlyWrongValue
 }
 
 // countRows records the outcome of part, whose items correspond to the first of rows, and returns the unproven rows.

@@ -96,6 +96,30 @@ func TestRepairOfStorageDamage(t *testing.T) {
 	}
 }
 
+func TestRepairOfAWrongValueRebuildsNoIndex(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: archiveSchema + "CREATE UNIQUE INDEX ON archive (label)", Settings: manualRepairSettings,
+	})
+	expectedDigest := pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), archiveDigestSQL)
+	const filesSQL = "SELECT array_agg(pg_relation_filenode(indexrelid) ORDER BY indexrelid)::text FROM pg_index WHERE indrelid = 'archive'::regclass"
+	filesBySite := map[string]string{}
+	for site, text := range map[string]string{"cloud-b": "label-700.", "onprem": "label-800."} {
+		filesBySite[site] = pgtest.QueryValue[string](t, cluster.GetDSN(0, site), filesSQL)
+		filedamage.FindHeap(t, cluster, site, "archive").ModifyContent(func(content []byte) { filedamage.FindText(t, content, text)[0] ^= 1 })
+	}
+	cluster.Run("scrub").RequireExit(t, harness.ExitMismatch)
+	cluster.MustRun("repair", "--from", "cloud-c", "--timeout", "1m")
+	cluster.RequireMatch()
+	cluster.MustRun("scrub")
+	requireArchiveDigest(t, cluster, expectedDigest)
+	for site, files := range filesBySite {
+		require.Equal(t, files, pgtest.QueryValue[string](t, cluster.GetDSN(0, site), filesSQL), site)
+		require.Equal(t, []int{700, 800}, pgtest.QueryValue[[]int](t, cluster.GetDSN(0, site), `
+			SELECT ARRAY(SELECT (SELECT id FROM archive WHERE label = sought) FROM unnest('{label-700.,label-800.}'::text[]) AS sought)`), site)
+	}
+}
+
 func requireArchiveDigest(t *testing.T, cluster *harness.Cluster, expectedDigest string) {
 	t.Helper()
 	for _, site := range harness.Sites {
