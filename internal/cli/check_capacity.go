@@ -50,9 +50,14 @@ func (r *checkResult) addCapacityFindings(maxLogSize config.ByteSize) {
 				})
 			}
 		}
-		if sample.ChangesPerSecond > 0 {
-			warn("max_slot_wal_keep_size", "an outage of the log stores makes every replica resync", sample.MaxSlotBytes,
-				sample.WALBytesPerSecond, sample.WALBytesPerSecond*estimate.BreakDuration.Seconds())
+		consequence := "an outage of the log stores makes every replica resync"
+		if sample.GetSlotDuration() > estimate.BreakDuration {
+			consequence = fmt.Sprintf("an open write transaction makes every replica resync, and one has lasted %s",
+				time.Duration(sample.LongestTransactionSeconds)*time.Second)
+		}
+		if sample.ChangesPerSecond > 0 || sample.Failure != "" || sample.GetSlotDuration() > estimate.BreakDuration {
+			warn("max_slot_wal_keep_size", consequence, sample.MaxSlotBytes,
+				sample.WALBytesPerSecond, sample.WALBytesPerSecond*sample.GetSlotDuration().Seconds())
 			warn("log.max_size", "a replica that is cut off or builds its indexes must resync", float64(maxLogSize),
 				sample.LogBytesPerSecond, sample.LogBytesPerSecond*r.Capacity.LogSeconds)
 		}
@@ -101,7 +106,7 @@ func printCapacity(output io.Writer, capacity *estimate.Capacity) {
 			fmt.Fprintf(output, "Headroom:\t%.1fx: %s %s\n", headroom.Ratio, resource, describeRates(headroom))
 		}
 	}
-	fmt.Fprintf(output, "Sizes:\t%s for max_slot_wal_keep_size and %s for log.max_size, to outlast %s without a resync\n",
+	fmt.Fprintf(output, "Sizes:\t%s for max_slot_wal_keep_size and %s for log.max_size, to outlast %s and the longest transaction without a resync\n",
 		humanize.IBytes(uint64(capacity.SlotBytes)), humanize.IBytes(uint64(capacity.LogBytes)), estimate.BreakDuration)
 	if capacity.KeepsUp {
 		fmt.Fprintf(output, "Under load:\tabout %s to a permitted cutover, and %s to catch up after a break of %s\n",

@@ -50,7 +50,7 @@ type Capacity struct {
 	Failures []string `json:"failures,omitempty"`
 	// LogSeconds is the longer of BreakDuration and the index builds, during which a copy applies nothing.
 	LogSeconds float64 `json:"log_seconds"`
-	// SlotBytes is the WAL of BreakDuration, and LogBytes the log of LogSeconds. Both are those of the busiest shard.
+	// SlotBytes is the WAL of ChangeSample.GetSlotDuration, and LogBytes the log of LogSeconds. Both are those of the busiest shard.
 	SlotBytes int64 `json:"slot_bytes"`
 	LogBytes  int64 `json:"log_bytes"`
 	// KeepsUp is false if a Ratio is at most 1. The durations are then 0, as they are without Headrooms.
@@ -78,7 +78,7 @@ func ComputeCapacity(measurements Measurements, primarySite string, idle Estimat
 	indexSeconds := float64(idle.IndexBytes) / assumedBytesPerSecond / float64(max(1, len(measurements.Changes)))
 	capacity.LogSeconds = max(BreakDuration.Seconds(), indexSeconds)
 	for _, sample := range measurements.Changes {
-		capacity.SlotBytes = max(capacity.SlotBytes, int64(sample.WALBytesPerSecond*BreakDuration.Seconds()))
+		capacity.SlotBytes = max(capacity.SlotBytes, int64(sample.WALBytesPerSecond*sample.GetSlotDuration().Seconds()))
 		capacity.LogBytes = max(capacity.LogBytes, int64(sample.LogBytesPerSecond*capacity.LogSeconds))
 	}
 	if len(capacity.Headrooms) == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/observe/servermonitor"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/compressed"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -47,6 +48,34 @@ type ChangeSample struct {
 	DecodedWALBytesPerSecond float64 `json:"decoded_wal_bytes_per_second"`
 	// MaxSlotBytes is max_slot_wal_keep_size, or 0 if that is unlimited.
 	MaxSlotBytes float64 `json:"max_slot_bytes"`
+	// LongestTransactionSeconds is the result of readLongestTransaction.
+	LongestTransactionSeconds float64 `json:"longest_transaction_seconds"`
+	// Failure says why no change was decoded. The WAL is measured nevertheless.
+	Failure string `json:"failure,omitempty"`
+}
+
+// GetSlotDuration returns the time for which the slot must be able to keep the WAL.
+func (s ChangeSample) GetSlotDuration() time.Duration {
+	return max(BreakDuration, time.Duration(servermonitor.SlotSizeMargin*s.LongestTransactionSeconds)*time.Second)
+}
+
+// readLongestTransaction returns the seconds of the oldest open write transaction of the server, or of the longest
+// statement that has written according to pg_stat_statements, if this database has that extension.
+func readLongestTransaction(ctx context.Context, conn *pgx.Conn) (seconds float64, err error) {
+	var statementsSchema *string
+	err = conn.QueryRow(ctx, `
+		SELECT coalesce(extract(epoch FROM clock_timestamp() - least(
+				(SELECT min(xact_start) FROM pg_stat_activity WHERE backend_xid IS NOT NULL),
+				(SELECT min(prepared) FROM pg_prepared_xacts))), 0),
+			(SELECT extnamespace::regnamespace::text FROM pg_extension WHERE extname = 'pg_stat_statements')`,
+	).Scan(&seconds, &statementsSchema)
+	if err == nil && statementsSchema != nil {
+		// The view fails if its library is not loaded. A read writes WAL only to prune pages or set hint bits.
+		_ = conn.QueryRow(ctx, "SELECT greatest($1, max(max_exec_time) / 1000) FROM "+*statementsSchema+
+			".pg_stat_statements WHERE wal_bytes > 0 AND query ~* '\\m(insert|update|delete|merge)\\M|^\\s*(alter|refresh|copy.*from)\\M'",
+			seconds).Scan(&seconds)
+	}
+	return seconds, err
 }
 
 // measureChanges decodes the next seconds of the WAL with a temporary slot. No row leaves the agent.
@@ -61,12 +90,17 @@ func (s sampler) measureChanges(ctx context.Context, _ rpc.Empty) (sample Change
 	}
 	slot := control.SlotPrefix + "check_" + strings.ToLower(rand.Text())
 	var startLSN, endLSN string
-	if err := conn.QueryRow(ctx, "SELECT lsn::text FROM pg_create_logical_replication_slot($1, 'test_decoding', true)",
-		slot).Scan(&startLSN); err != nil {
-		return sample, fmt.Errorf("create a temporary slot: %w", err)
+	err = conn.QueryRow(ctx, "SELECT lsn::text FROM pg_create_logical_replication_slot($1, 'test_decoding', true)", slot).Scan(&startLSN)
+	if err == nil {
+		// Otherwise the slot would outlive the call by the time that its backend needs to exit.
+		defer func() { _, _ = conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", slot) }()
+	} else {
+		// A long write transaction has this effect, and is when the size of the slot matters most.
+		sample.Failure = "create a temporary slot: " + err.Error()
+		if err := conn.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&startLSN); err != nil {
+			return sample, fmt.Errorf("read the end of the WAL: %w", err)
+		}
 	}
-	// Otherwise the slot would outlive the call by the time that its backend needs to exit.
-	defer func() { _, _ = conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", slot) }()
 	startTime := time.Now()
 	if err := host.Sleep(ctx, changeSampleDuration); err != nil {
 		return sample, err
@@ -78,6 +112,9 @@ func (s sampler) measureChanges(ctx context.Context, _ rpc.Empty) (sample Change
 		return sample, fmt.Errorf("read the end of the WAL: %w", err)
 	}
 	sample.WALBytesPerSecond = walBytes / time.Since(startTime).Seconds()
+	if sample.LongestTransactionSeconds, err = readLongestTransaction(ctx, conn); err != nil || sample.Failure != "" {
+		return sample, err
+	}
 	decoded, err := decodeChanges(ctx, conn, slot, startLSN, endLSN)
 	if err != nil || decoded.changeCount == 0 {
 		return sample, err

@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -97,6 +98,9 @@ func Measure(
 		record("the application's writes", response.Node, response.Err, func() {
 			result.Changes[response.Node.Shard], result.Writes[response.Node.Shard] = response.Response, map[string]WriteSample{}
 		})
+		if failure := response.Response.Failure; failure != "" {
+			record("the application's writes", response.Node, errors.New(failure), nil)
+		}
 	}
 	for _, response := range readEndpoint.CallAll(ctx, client, primaryAgents, rpc.Empty{}) {
 		record("reads", response.Node, response.Err, func() { result.Reads[response.Node.Shard] = response.Response })

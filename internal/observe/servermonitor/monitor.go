@@ -42,6 +42,9 @@ func (s Status) ListWarnings() []string {
 	if s.Slot != nil && s.Slot.IsAtRisk {
 		warnings = append(warnings, s.Slot.describeRisk())
 	}
+	if s.Slot != nil && s.Slot.LimitBytes > 0 && s.Slot.LimitBytes < s.Slot.RequiredBytes {
+		warnings = append(warnings, s.Slot.describeSize())
+	}
 	return warnings
 }
 
@@ -132,7 +135,8 @@ func (s *Service) checkPrimary(ctx context.Context, history *slotHistory) error 
 	durability, err := readDurability(ctx, s.pool)
 	var slot *Slot
 	if err == nil {
-		slot, err = history.readSlot(ctx, s.pool, s.slotNames)
+		known, _ := s.environment.Topology.Get()
+		slot, err = history.readSlot(ctx, s.pool, s.slotNames, known.PrimarySite == s.environment.Node.Site)
 	}
 	s.status.Update(func(status *Status) { status.Durability, status.Slot = durability, slot })
 	return err
@@ -163,6 +167,8 @@ func (s *Service) registerMetrics() error {
 			func(slot Slot) float64 { return getLimit(slot.RemainingBytes) }),
 		register("lagproof_slot_wal_remaining_seconds", "Time in which the server writes that WAL at its recent rate.",
 			func(slot Slot) float64 { return getLimit(slot.RemainingSeconds) }),
+		register("lagproof_slot_wal_required_bytes", "max_slot_wal_keep_size that the primary's longest write transaction needs.",
+			func(slot Slot) float64 { return slot.RequiredBytes }),
 		register("lagproof_slot_blocking_pid", "Backend whose open transaction holds back a slot that is "+
 			"at risk, or 0.",
 			func(slot Slot) float64 { return float64(slot.BlockingPID) }),

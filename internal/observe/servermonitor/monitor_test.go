@@ -77,6 +77,21 @@ func TestSlotAtRiskNamesTheBlockingBackend(t *testing.T) {
 			strings.Join(status.ListWarnings(), "\n"))
 		require.Greater(t, *status.Slot.RemainingBytes, float64(32<<20))
 	})
+
+	// The size stays too small after that transaction has ended.
+	pgtest.Exec(t, server.DSN(), "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 40 << 20))")
+	waitForStatus(t, monitor, func(t *assert.CollectT, status servermonitor.Status) {
+		require.Greater(t, status.Slot.RequiredBytes, float64(79<<20))
+	})
+	_, err = blocker.Exec(t.Context(), "COMMIT")
+	require.NoError(t, err)
+	pgtest.Exec(t, server.DSN(), "SELECT pg_drop_replication_slot($1)", slotName)
+	pgtest.Exec(t, server.DSN(), "ALTER SYSTEM SET max_slot_wal_keep_size = '64MB'")
+	pgtest.Exec(t, server.DSN(), "SELECT pg_reload_conf(), pg_create_logical_replication_slot($1, 'pgoutput')", slotName)
+	waitForStatus(t, monitor, func(t *assert.CollectT, status servermonitor.Status) {
+		require.Regexp(t, `^max_slot_wal_keep_size is 64 MiB, but a write transaction has lasted \w+.*raise it to \d+ MiB[^\n]*$`,
+			strings.Join(status.ListWarnings(), "\n"))
+	})
 }
 
 func TestUnsynchronizedSlotOfAStandbyIsDropped(t *testing.T) {

@@ -29,6 +29,11 @@ type Slot struct {
 	RemainingBytes   *float64 `json:"remaining_bytes,omitempty"`
 	RemainingSeconds *float64 `json:"remaining_seconds,omitempty"`
 	IsAtRisk         bool     `json:"is_at_risk"`
+	// LimitBytes is max_slot_wal_keep_size, or 0 if that is unlimited. RequiredBytes is the value that the longest write
+	// transaction of the last days calls for. It is 0 on a replica, whose long transactions are lagproof's own.
+	LimitBytes                float64 `json:"limit_bytes"`
+	RequiredBytes             float64 `json:"required_bytes"`
+	LongestTransactionSeconds float64 `json:"longest_transaction_seconds"`
 	// Cause and BlockingPID are set only for a slot that is at risk.
 	Cause       string `json:"cause,omitempty"`
 	BlockingPID int    `json:"blocking_pid,omitempty"`
@@ -51,8 +56,9 @@ type walSample struct {
 
 // slotHistory holds what readSlot remembers between calls.
 type slotHistory struct {
-	samples []walSample
-	restart walSample
+	samples      []walSample
+	restart      walSample
+	transactions transactionHistory
 }
 
 // recordSample returns the recent rate of WAL in bytes per second.
@@ -68,24 +74,33 @@ func (h *slotHistory) recordSample(current walSample, restartLSN float64) float6
 }
 
 // readSlot returns the valid slot among names that retains the most WAL, or nil.
-func (h *slotHistory) readSlot(ctx context.Context, querier postgres.Querier, names []string) (*Slot, error) {
+func (h *slotHistory) readSlot(ctx context.Context, querier postgres.Querier, names []string, isPrimary bool) (*Slot, error) {
 	var slot Slot
 	var restartLSN, unconfirmedBytes float64
-	current := walSample{time: time.Now()}
+	current := transactionSample{walSample: walSample{time: time.Now()}}
 	err := querier.QueryRow(ctx, `
 		SELECT slot_name, lsn - '0/0', restart_lsn - '0/0', lsn - coalesce(confirmed_flush_lsn, lsn),
-			CASE WHEN safe_wal_size < 0 THEN 0 ELSE safe_wal_size END
-		FROM pg_replication_slots, pg_current_wal_lsn() AS lsn
+			CASE WHEN safe_wal_size < 0 THEN 0 ELSE safe_wal_size END,
+			greatest(0, pg_size_bytes(current_setting('max_slot_wal_keep_size'))),
+			pg_snapshot_xmin(snapshot)::text::bigint, pg_snapshot_xmax(snapshot)::text::bigint
+		FROM pg_replication_slots, pg_current_wal_lsn() AS lsn, pg_current_snapshot() AS snapshot
 		WHERE slot_name = ANY ($1) AND wal_status <> 'lost' AND restart_lsn IS NOT NULL ORDER BY restart_lsn LIMIT 1`,
 		names,
-	).Scan(&slot.Name, &current.lsn, &restartLSN, &unconfirmedBytes, &slot.RemainingBytes)
+	).Scan(&slot.Name, &current.lsn, &restartLSN, &unconfirmedBytes, &slot.RemainingBytes, &slot.LimitBytes,
+		&current.xmin, &current.xmax)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("read pg_replication_slots: %w", err)
 	}
 	slot.RetainedBytes = current.lsn - restartLSN
-	rate := h.recordSample(current, restartLSN)
+	rate := h.recordSample(current.walSample, restartLSN)
+	if isPrimary {
+		h.transactions.recordSample(current)
+		slot.RequiredBytes, slot.LongestTransactionSeconds = h.transactions.computeRequiredBytes(rate), h.transactions.seconds.value
+	} else {
+		h.transactions = transactionHistory{}
+	}
 	if slot.RemainingBytes == nil {
 		return &slot, nil
 	}
