@@ -13,3 +13,15 @@ and the other replicas then agree on an end that is too early, exactly as after 
 loss, so it was not tried. A fix needs durable evidence outside the site before a leader continues without its mirror.
 
 **Test.** `restore/reboot_during_region_outage_stops_writes` in `test/knownbugs`.
+
+## Evidence that was considered later
+
+The missing fact is that the leader served nothing without its mirror. Nothing inside the site can show that.
+
+| Evidence | Why it is a guess, or what it costs |
+|---|---|
+| The standby kept running, and its `lagproof.logged_lsn` is not beyond the primary's | The standby usually shares its machine with the mirror. When that machine is cut off, an HA manager makes commits asynchronous, so both are stale together. |
+| The mirror's connection ended shortly before the new start | It depends on clocks, and a reboot takes longer than the leader waits for its mirror. |
+| The leader records in the coordinator, or on all replicas but one, that it continues alone | It is sound. But a leader without its mirror and without that quorum could then serve no region, although today it serves every reachable one. It moves the stall from one double fault to another, and needs three replicas or the coordinator on the path of a change. |
+
+None was built. The third is the next step if reboots during a break prove more common than that other fault.

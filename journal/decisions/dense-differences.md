@@ -40,3 +40,14 @@ three regions.
 
 The first version listed keys as localization does, with fingerprints, a lookup of each unmatched key on both copies, and a map in each row. The
 last column scans each copy once, shares that map between rows, and looks a key up once for its proof instead of twice.
+
+A break of 1 s every 20 s used to stop the repair of 2.5 million rows. Now 1.7 million were repaired after 40 s.
+
+## Indexes after storage damage
+
+Repair rebuilt every index of a damaged table, because an entry that points to a lost tuple later returns another row. A tuple with a wrong value is still
+in its place, and vacuum removes its entries by TID, even in an index of that value. But one wrong row can also be a page that reverted to an older image, whose
+later tuples are gone. That needs a write of the row, so the rebuild is skipped if the donor's digest comes from a scrub and not from the log. The
+check does not see a write that preceded a rebuild of the donor's digest index.
+
+We found no cheaper remedy for lost tuples. Only a scan of each whole index finds the entries of one page, and SQL cannot place tuples in that page for a vacuum to remove.
