@@ -25,6 +25,8 @@ type gatewayGroup struct {
 	timings     *timingRecorder
 	// localNodes are the reachable gateways of the source site, and remoteNodes those of other sites.
 	localNodes, remoteNodes []config.Node
+	// drainedNodes are those of them that need a drain.
+	drainedNodes []config.Node
 	// skippedNodes are the gateways that prepareConnections has not reached.
 	skippedNodes []config.Node
 }
@@ -52,7 +54,7 @@ func (g *gatewayGroup) prepareSessions(ctx context.Context, probeTimeout time.Du
 		return err
 	}
 	request := gateway.DrainRequest{Attempt: g.state.Cutover.Attempt, MaxPause: g.state.Cutover.MaxPause, PrecedesHold: precedesHold}
-	for _, result := range gateway.DrainEndpoint.CallAll(ctx, g.environment.Client, slices.Concat(g.localNodes, g.remoteNodes), request) {
+	for _, result := range gateway.DrainEndpoint.CallAll(ctx, g.environment.Client, g.drainedNodes, request) {
 		// A gateway that does not answer is left to the hold.
 		if rpc.GetCode(result.Err) == rpc.CodeRefused {
 			return result.Err
@@ -73,6 +75,9 @@ func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time
 		return err
 	}
 	for _, result := range gateway.PrepareEndpoint.CallAll(ctx, g.environment.Client, nodes, request) {
+		if result.Response.NeedsDrain {
+			g.drainedNodes = append(g.drainedNodes, result.Node)
+		}
 		switch code := rpc.GetCode(result.Err); {
 		case code != "" && code != rpc.CodeUnavailable:
 			return result.Err

@@ -26,10 +26,10 @@ func TestGatewayThatIsStillPreparingFailsTheAttempt(t *testing.T) {
 	coordinator.ConfiguredSitesEndpoint.Handle(environment.Server, func(context.Context, rpc.Empty) ([]string, error) {
 		return nil, nil
 	})
-	gateway.PrepareEndpoint.Handle(environment.Server, func(context.Context, gateway.PrepareRequest) (rpc.Empty, error) {
+	gateway.PrepareEndpoint.Handle(environment.Server, func(context.Context, gateway.PrepareRequest) (gateway.PrepareResponse, error) {
 		cancel()
 		<-t.Context().Done()
-		return rpc.Empty{}, nil
+		return gateway.PrepareResponse{}, nil
 	})
 	group := &gatewayGroup{environment: environment, skippedNodes: []config.Node{environment.Node}}
 	require.ErrorContains(t, group.prepareConnections(ctx, time.Minute), "gateway source-0 is still opening")

@@ -12,7 +12,7 @@ import (
 const (
 	// PrepareEndpoint opens server connections at the target site, so that the cutover does not wait for them.
 	// It fails with rpc.CodeRefused if the gateway or a connected client cannot log in to the target.
-	PrepareEndpoint rpc.Endpoint[PrepareRequest, rpc.Empty] = "/gateway/prepare"
+	PrepareEndpoint rpc.Endpoint[PrepareRequest, PrepareResponse] = "/gateway/prepare"
 	// DrainEndpoint holds the new transactions of the sessions that would delay the hold, until that or the decision, and
 	// returns when their open ones have finished. It fails with rpc.CodeRefused if they do not.
 	DrainEndpoint rpc.Endpoint[DrainRequest, rpc.Empty] = "/gateway/drain"
@@ -38,6 +38,12 @@ type PrepareRequest struct {
 	// MaxPause, if positive, makes the call fail with rpc.CodeRefused if a transaction has already been
 	// open for longer, unless a drain would wait for it. A hold would probably stall every client and then fail.
 	MaxPause time.Duration `json:"max_pause"`
+}
+
+// PrepareResponse tells the driver what else precedes the hold.
+type PrepareResponse struct {
+	// NeedsDrain is false if the gateway knows of no transaction that a drain would treat specially.
+	NeedsDrain bool `json:"needs_drain,omitempty"`
 }
 
 // DrainRequest starts or continues the first stage of the hold of Attempt.

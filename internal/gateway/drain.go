@@ -70,6 +70,17 @@ func (s *session) waitForDrainEnd() error {
 	return s.waitInterruptibly(current.lifetime)
 }
 
+// needsDrain reports whether a transaction of e has been long or has blocked a hold.
+func (e *endpoint) needsDrain() (isNeeded bool) {
+	for _, history := range e.sumRoleHistories() {
+		isNeeded = isNeeded || history.longCount > 0
+	}
+	for _, client := range e.listSessions() {
+		client.runLocked(func() { isNeeded = isNeeded || time.Since(client.blockedHoldTime) < evidenceLifetime })
+	}
+	return isNeeded
+}
+
 func (s *Service) handleDrain(ctx context.Context, request DrainRequest) (rpc.Empty, error) {
 	var tasks errgroup.Group
 	for _, served := range s.shards {

@@ -21,14 +21,22 @@ const (
 	channelCheckInterval  = 100 * time.Millisecond
 )
 
-func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rpc.Empty, error) {
+func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (response PrepareResponse, err error) {
+	err = s.prepareRoutes(ctx, request)
+	for _, served := range s.shards {
+		response.NeedsDrain = response.NeedsDrain || served.primary.needsDrain()
+	}
+	return response, err
+}
+
+func (s *Service) prepareRoutes(ctx context.Context, request PrepareRequest) error {
 	state, _ := s.env.Topology.Get()
 	if _, isConfigured := s.env.Config.FindSite(request.TargetSite); !isConfigured {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "site %q is not in the configuration of gateway %s",
+		return rpc.Errorf(rpc.CodeInvalid, "site %q is not in the configuration of gateway %s",
 			request.TargetSite, s.env.Node.Name)
 	}
 	if state.IsDecided(request.Attempt) {
-		return rpc.Empty{}, nil
+		return nil
 	}
 	for _, served := range s.shards {
 		roles := served.primary.sumRoleHistories()
@@ -37,7 +45,7 @@ func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rp
 				(!client.runsLongTransactionsLocked(roles) || client.hasTransactionOlderThanLocked(MaxDrainDuration))
 		})
 		if request.MaxPause > 0 && len(processIDs) > 0 {
-			return rpc.Empty{}, rpc.Errorf(rpc.CodeRefused,
+			return rpc.Errorf(rpc.CodeRefused,
 				"transactions on shard %s have been open for more than %v (server process IDs %v)",
 				served.name, request.MaxPause, processIDs)
 		}
@@ -56,12 +64,12 @@ func (s *Service) handlePrepare(ctx context.Context, request PrepareRequest) (rp
 		})
 	}
 	if err := tasks.Wait(); err != nil || s.isPooled() {
-		return rpc.Empty{}, err
+		return err
 	}
 	for _, served := range s.shards {
 		go served.checkChannelsUntilHold(context.WithoutCancel(ctx), request.Attempt)
 	}
-	return rpc.Empty{}, nil
+	return nil
 }
 
 // checkChannelsUntilHold leaves to the hold only the sessions that ran a transaction shortly before it.

@@ -76,6 +76,9 @@ func (f *cutoverFixture) runUntilStep(step, maxPause string) suspendedCutover {
 // blockStep uses only locks in PostgreSQL, so the product needs no test hook.
 func (f *cutoverFixture) blockStep(step string) (resume func(), isReached func() bool) {
 	const isLockAwaitedSQL = "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype = $1)"
+	// The warming of the cache waits for another advisory lock before the attempt.
+	const isStepBlockedSQL = `SELECT EXISTS (
+		SELECT FROM pg_locks WHERE NOT granted AND locktype = 'advisory' AND (classid, objid) = (0, 1))`
 	targetDSN := f.GetDSN(1, f.target)
 	switch step {
 	case "prepare":
@@ -98,7 +101,7 @@ func (f *cutoverFixture) blockStep(step string) (resume func(), isReached func()
 		ADD CONSTRAINT block_step CHECK (phase <> '%s' OR pg_advisory_xact_lock_shared(1) IS NOT NULL) NOT VALID`,
 		point.phase))
 	return f.beginTransaction(dsn, "SELECT pg_advisory_xact_lock(1)"),
-		func() bool { return pgtest.QueryValue[bool](f.t, dsn, isLockAwaitedSQL, "advisory") }
+		func() bool { return pgtest.QueryValue[bool](f.t, dsn, isStepBlockedSQL) }
 }
 
 // beginTransaction leaves a transaction open after sql until the returned function disconnects.
