@@ -123,3 +123,27 @@ Verified one-row transactions/s from 3 million in undecoded WAL, with one replic
 The later commit is **slower end to end**, although capture alone became faster. The cause is not traced. A longer stretch delays the first
 output of each reader and lengthens the tail, which would fit a drain of only 12 s. At the first commit the first 3 s ran at a third of the
 rate, and the plateau was about 350,000/s, with only the target standby's replay near a full core. Bisect between the two first.
+
+## SQL calls for the stretches of a backlog
+
+On 32 idle cores the log advanced at about 200,000 transactions/s for the first 7 s of a drain, although five or six walsenders were busy. They took 13 µs
+for each transaction, including the positioning, where one SQL call over the same WAL took 3.5. The first 1.5 GB of that WAL are mostly full-page images.
+
+| Change | First 3 s, transactions/s | Whole backlog | Server µs |
+|---|---|---|---|
+| Walsenders; a stretch grows to a third of the divided WAL | 357,000-370,000 | 482,000-502,000 | 6.8-7.1 |
+| To a twelfth | 431,000-467,000, and once 341,000 | 476,000-505,000, and 411,000 | 6.7-6.9, and 8.2 |
+| No growth | 437,000-440,000 | 469,000-471,000 | 7.2 |
+| A twelfth, and one SQL call for each stretch | 529,000-590,000 | 527,000-587,000 | 5.1 |
+
+These are alternating runs of `BenchmarkBacklog/restart_points` on four busy cores, which the readers saturate. While stretches grow, the decoder waits for a single reader
+for that fraction of the WAL, which explains why the longer stretches above were slower end to end.
+
+The call runs on the replication connection, as a binary `COPY`, so that the same session and slot can continue as a walsender if no successor exists. It was first
+`pg_logical_slot_get_binary_changes`, after which the walsender started at once. With a full chain every last reader would then have run as a walsender, and a copy of its advanced
+slot would have started beyond its last commit. It now peeks, and waits for a successor or for the decoder. A stretch that would read more than 512 MiB, as with
+sparse records and long transactions, stays a walsender for the reasons above, so the figures for a downtime are unchanged.
+
+Positioning now limits WAL that is mostly full-page images. For 64 MiB of it, the first advance took 45 to 86 ms, the second 11 to 27 ms and decoding 120 to 160 ms, so the chain
+reads such WAL at most twice as fast as one call. A status update on a short-lived walsender could set `confirmed_flush_lsn` and save the second advance, but its connection would
+cost half of that, so we did not build it.

@@ -35,3 +35,5 @@ transaction ends.
 Relation messages needed a second rule. Applying a spooled one at replay could replace a newer description, when the
 table was altered after the subtransaction released its lock. The connection's cache therefore takes them in arrival
 order, and each replay uses a private cache.
+
+Since [large-transactions](large-transactions.md), the spool holds decoded changes, and a Stream Abort that does arrive removes them at once. The check at the commit remains.

@@ -93,6 +93,9 @@ func (c *chain) decodeStretch(ctx context.Context, head *reader, messages *decod
 			}
 		}
 		c.isSpooling.Store(!hasEnded && uint64(messages.spools.getMaxSize()/c.options.getSizeFactor()) >= c.tuning.minStretchSize/2)
+		if c.isSpooling.Load() && head.getFrontLSN() > endLSN {
+			c.dropOvertakenReaders()
+		}
 		c.decodedLSN.Store(max(c.decodedLSN.Load(), uint64(messages.decodedLSN)))
 		if err := messages.output.flushBatch(); err != nil || hasEnded {
 			return err
@@ -123,6 +126,20 @@ func (c *chain) dropReadersBefore(commitLSN change.LSN) *reader {
 		c.readers = slices.Delete(c.readers, 0, 1)
 	}
 	return c.readers[0]
+}
+
+// dropOvertakenReaders removes the readers that start inside a large transaction which the head is streaming. The one that
+// took over at its commit would decode all of it again.
+func (c *chain) dropOvertakenReaders() {
+	c.readersMutex.Lock()
+	defer c.readersMutex.Unlock()
+	for head := c.readers[0]; len(c.readers) > 1 && c.readers[1].startLSN < head.getFrontLSN(); {
+		if !head.extendTo(c.readers[1].endLSN.Load()) {
+			return
+		}
+		c.workers.Go(c.readers[1].close)
+		c.readers = slices.Delete(c.readers, 1, 2)
+	}
 }
 
 // close must be called after the context of the readers has ended.

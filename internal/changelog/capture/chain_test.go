@@ -345,3 +345,39 @@ func TestStretchIsOneCallThatAWalSenderContinues(t *testing.T) {
 	stretch.queue.maySpill.Store(false)
 	readThrough(1000)
 }
+
+func TestReaderInsideALargeTransactionDoesNotTakeOver(t *testing.T) {
+	t.Parallel()
+	source := startSource(t, pgtest.WithSetting("logical_decoding_work_mem", "64kB"))
+	pgtest.Exec(t, source.DSN(), "INSERT INTO item SELECT n, repeat('x', 1000) FROM generate_series(1, 2000) n")
+	pgtest.Exec(t, source.DSN(), "INSERT INTO item VALUES (0)")
+	stream := NewStream(source.getOptions(t, source.start))
+	stream.tuning.minStretchSize, stream.tuning.queueMemorySize = 64<<10, 32<<10
+	c := &chain{Stream: stream, server: inspector{database: stream.options.Database}}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer c.close()
+	defer cancel()
+	head, err := c.openPermanentReader(ctx, source.start.CommitLSN)
+	require.NoError(t, err)
+	head.queue.maySpill.Store(false)
+	c.readers = []*reader{head}
+	session, err := c.openReplicationSession(ctx)
+	require.NoError(t, err)
+	copied, err := c.copySlot(ctx, session, head)
+	require.NoError(t, err)
+	require.NoError(t, copied.advanceTo(ctx, copied.lsn+100<<10))
+	inner, err := c.startStretchReader(ctx, copied, copied.lsn+1)
+	require.NoError(t, err)
+	c.appendReader(inner)
+
+	messages := newDecoder(Options{SpoolDirectory: t.TempDir()}, func(batch []*change.Transaction) error {
+		if len(batch[len(batch)-1].Changes) == 1 {
+			return errBacklogRead
+		}
+		return nil
+	})
+	messages.spools.selectAborted = func([]uint32) ([]uint32, error) { return nil, nil }
+	messages.handleStart()
+	require.ErrorIs(t, c.decodeStretch(ctx, head, messages), errBacklogRead)
+	require.Len(t, c.readers, 1)
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pglogrepl"
@@ -35,7 +36,9 @@ type reader struct {
 	// plannedEndLSN, unless zero, is where the next reader should start. Only the planner uses it.
 	plannedEndLSN change.LSN
 	// endLSN is the startLSN of the next reader, if there is one.
-	endLSN atomic.Uint64
+	endLSN   atomic.Uint64
+	endMutex sync.Mutex
+	hasEnded bool
 	// endsAtStreamCommit is set on a replica, whose transactions are never empty and may all be streamed. The next reader
 	// might not repeat an empty one.
 	endsAtStreamCommit bool
@@ -99,10 +102,28 @@ func (r *reader) addMessage(ctx context.Context, message []byte) error {
 	case kind != pglogrepl.MessageTypeCommit:
 		return nil
 	}
-	if r.lastCommit = readCommit(&fields); uint64(r.lastCommit.CommitLSN) >= r.endLSN.Load() {
+	r.lastCommit = readCommit(&fields)
+	return r.endIfRepeatable()
+}
+
+// endIfRepeatable returns errStretchEnded if the next reader has the last transaction too.
+func (r *reader) endIfRepeatable() error {
+	r.endMutex.Lock()
+	defer r.endMutex.Unlock()
+	if r.hasEnded = uint64(r.lastCommit.CommitLSN) >= r.endLSN.Load(); r.hasEnded {
 		return errStretchEnded
 	}
 	return nil
+}
+
+// extendTo moves endLSN forwards, unless the reader has ended.
+func (r *reader) extendTo(endLSN uint64) (isExtended bool) {
+	r.endMutex.Lock()
+	defer r.endMutex.Unlock()
+	if !r.hasEnded {
+		r.endLSN.Store(endLSN)
+	}
+	return !r.hasEnded
 }
 
 func (r *reader) addProgress(ctx context.Context, lsn change.LSN) error {

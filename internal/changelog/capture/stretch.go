@@ -52,8 +52,8 @@ func (s *stretchSource) readMessages(ctx context.Context, output *reader) error 
 		return err
 	}
 	for output.queue.maySpill.Load() {
-		if uint64(output.lastCommit.CommitLSN) >= output.endLSN.Load() {
-			return errStretchEnded
+		if err := output.endIfRepeatable(); err != nil {
+			return err
 		}
 		if err := host.Sleep(ctx, stretchPollInterval); err != nil {
 			return err
