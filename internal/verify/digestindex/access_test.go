@@ -1,8 +1,11 @@
 package digestindex
 
 import (
+	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -13,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 )
 
 // stallingFileSystem calls stall, if that is set, at the start of the next lookup in a run.
@@ -49,6 +53,36 @@ func (f *fixture) reopenWithStalls() *stallingFileSystem {
 	store.options.FS = files
 	require.NoError(f, store.openRows(f.index.state.RunNumber, slog.Default()))
 	return files
+}
+
+func (f *fixture) startResolver() (stop func()) {
+	ctx, cancel := context.WithCancel(f.Context())
+	var resolver sync.WaitGroup
+	resolver.Go(func() { f.index.ResolveContinuously(ctx) })
+	return func() {
+		cancel()
+		resolver.Wait()
+	}
+}
+
+func TestFeedContinuesWhileItsLastBatchWaitsForTheDisk(t *testing.T) {
+	t.Parallel()
+	table := newTestTable("item", false)
+	f := newFixture(t, table)
+	f.scrubTable(table, []string{"1", "old", ""})
+	files, isStalled, hasApplied := f.reopenWithStalls(), make(chan struct{}), make(chan struct{})
+	files.stall.Store(new(func() {
+		close(isStalled)
+		<-hasApplied
+	}))
+	defer f.startResolver()()
+	f.applyChanges(table.newChange(change.OperationDelete, newTuple("1", "", ""), nil))
+	<-isStalled
+	f.applyChanges(table.newChange(change.OperationInsert, nil, newTuple("2", "new", "")))
+	close(hasApplied)
+	require.Equal(t, []string{"2"}, slices.Collect(maps.Keys(
+		f.readEntries(f.openTableView(f.sealCheckpoint().Position, table), hashtree.Range{}),
+	)))
 }
 
 func TestFeedSealsAndEvictsWhileAMergeWaitsForTheDisk(t *testing.T) {
@@ -114,6 +148,7 @@ func TestConcurrentBuildFeedAndFlushesEndAtTheStoredRows(t *testing.T) {
 	var databaseMutex sync.Mutex
 	var isBuilt atomic.Bool
 	var background, scans errgroup.Group
+	defer f.startResolver()()
 	background.Go(func() (err error) {
 		for err == nil && !isBuilt.Load() {
 			err = f.index.Flush()

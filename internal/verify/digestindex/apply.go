@@ -2,7 +2,6 @@ package digestindex
 
 import (
 	"context"
-	"time"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/platform/stage"
@@ -17,15 +16,21 @@ func (x *Index) Apply(xid change.XID, changes []change.Change, cursor Cursor) er
 	return x.resolve(x.getFeedAccess())
 }
 
-// ResolveIfDue completes the work that Apply defers, which shortens the next Seal.
-func (x *Index) ResolveIfDue() error {
-	if readQueue(&x.queue, func() bool { return time.Now().Before(x.queue.dueTime) }) {
-		return nil
+// ResolveContinuously completes the work that Apply defers, until ctx ends or the index stops. The feed then decodes the
+// next batch meanwhile, and waits only at a checkpoint or a full queue.
+func (x *Index) ResolveContinuously(ctx context.Context) {
+	ctx, worker := stage.StartWorker(ctx, stage.Hashing)
+	defer worker.Stop()
+	for err := error(nil); err == nil; {
+		worker.Set(stage.WaitInput)
+		if err = x.queue.waitForBatch(ctx); err == nil {
+			worker.Set(stage.Computing)
+			err = x.resolve(access{index: x, worker: worker})
+		}
 	}
-	return x.resolve(x.getFeedAccess())
 }
 
-// SetFeedWorker names the worker whose waits in Apply, ResolveIfDue, Seal and Summarize are accounted.
+// SetFeedWorker names the worker whose waits in Apply, Seal and Summarize are accounted.
 func (x *Index) SetFeedWorker(worker *stage.Worker) { x.feedWorker.Store(worker) }
 
 func (x *Index) getFeedAccess() access { return access{index: x, worker: x.feedWorker.Load()} }

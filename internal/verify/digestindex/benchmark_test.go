@@ -144,16 +144,14 @@ func (f *fixture) newUpdates(random *rand.Rand, changeCount, rowCount int, appen
 // and flushes every two seconds, as the verifier and the hasher do.
 func (f *fixture) updateRows(checkpointCount, updatedRowCount int, appendKey func([]byte, int) []byte) {
 	const changeCount = 10
+	defer f.startResolver()()
 	random := rand.New(rand.NewPCG(uint64(f.getPosition()), 0))
 	lastFlushTime := time.Now()
 	var flushes errgroup.Group
 	for range checkpointCount {
 		f.index.Release(f.getPosition() - 1)
-		for transactionIndex := range benchmarkCheckpointChanges / changeCount {
+		for range benchmarkCheckpointChanges / changeCount {
 			f.applyChanges(f.newUpdates(random, changeCount, updatedRowCount, appendKey)...)
-			if transactionIndex%100 == 0 {
-				require.NoError(f, f.index.ResolveIfDue())
-			}
 		}
 		f.sealCheckpoint()
 		if time.Since(lastFlushTime) > 2*time.Second {
@@ -230,18 +228,20 @@ func BenchmarkBuildBesideFeed(b *testing.B) {
 			ctx, cancel := context.WithCancel(b.Context())
 			var feed errgroup.Group
 			var maxLag time.Duration
-			feed.Go(func() (err error) {
+			defer f.startResolver()()
+			feed.Go(func() error {
 				random, dueTime := rand.New(rand.NewPCG(1, 0)), time.Now()
-				for step := 1; ctx.Err() == nil && err == nil; step, dueTime = step+1, dueTime.Add(interval) {
+				for step := 1; ctx.Err() == nil; step, dueTime = step+1, dueTime.Add(interval) {
 					time.Sleep(time.Until(dueTime))
 					for range changeCount {
 						f.applyChanges(f.newUpdates(random, 1, test.rowCount, appendKey)...)
 					}
-					if err, maxLag = f.index.ResolveIfDue(), max(maxLag, time.Since(dueTime)); step%100 == 0 {
+					if step%100 == 0 {
 						f.sealCheckpoint()
 					}
+					maxLag = max(maxLag, time.Since(dueTime))
 				}
-				return err
+				return nil
 			})
 			feed.Go(func() error {
 				for ; ctx.Err() == nil; time.Sleep(time.Second) {

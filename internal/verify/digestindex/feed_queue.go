@@ -1,18 +1,21 @@
 package digestindex
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const (
 	// maxQueueSize bounds the memory of the changes whose previous rows are fetched together.
 	maxQueueSize = 48 << 20
-	// resolveInterval is the time for which ResolveIfDue lets the queue grow.
+	// ResolveContinuously lets the queue grow for resolveInterval, or up to eagerQueueSize.
 	resolveInterval = 50 * time.Millisecond
+	eagerQueueSize  = maxQueueSize / 4
 	// operationOverhead approximates the size of an operation with its lookup and image.
 	operationOverhead = 240
 )
@@ -29,6 +32,9 @@ type queuedFragment struct {
 	changes []change.Change
 }
 
+// queueFill changes at most three times for each batch.
+type queueFill struct{ hasChanges, isLarge bool }
+
 // feedQueue holds the changes that have been applied but not resolved. Its mutex is never held for long, so the feed
 // pays no wait for each transaction.
 type feedQueue struct {
@@ -36,9 +42,31 @@ type feedQueue struct {
 	feedState
 	fragments []queuedFragment
 	size      int
-	dueTime   time.Time
+	// fill is read without the mutex.
+	fill host.Watched[queueFill]
 	// takenCount is the number of calls of takeFragments.
 	takenCount int
+}
+
+func (q *feedQueue) getFill() queueFill {
+	return queueFill{hasChanges: q.size > 0, isLarge: q.size >= eagerQueueSize}
+}
+
+func (q *feedQueue) publishFill(previous queueFill) {
+	if current := q.getFill(); current != previous {
+		q.fill.Update(func(fill *queueFill) { *fill = current })
+	}
+}
+
+// waitForBatch returns only the error of ctx.
+func (q *feedQueue) waitForBatch(ctx context.Context) error {
+	if _, err := q.fill.WaitUntil(ctx, func(fill queueFill) bool { return fill.hasChanges }); err != nil {
+		return err
+	}
+	growthCtx, cancel := context.WithTimeout(ctx, resolveInterval)
+	defer cancel()
+	_, _ = q.fill.WaitUntil(growthCtx, func(fill queueFill) bool { return fill.isLarge })
+	return ctx.Err()
 }
 
 // addFragment reports whether the queue must be resolved now, because it is full or the set of tables may change.
@@ -46,6 +74,7 @@ func (q *feedQueue) addFragment(xid change.XID, changes []change.Change, cursor 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.visibility.recordTransaction(xid)
+	defer q.publishFill(q.getFill())
 	for index := range changes {
 		added := &changes[index]
 		q.size += operationOverhead + added.GetSize()
@@ -68,7 +97,8 @@ func (q *feedQueue) takeFragments(spare []queuedFragment) (fragments []queuedFra
 	defer q.mutex.Unlock()
 	fragments, after = q.fragments, q.feedState
 	after.visibility.invisibleXIDs = slices.Clone(q.visibility.invisibleXIDs)
-	q.fragments, q.size, q.dueTime = spare[:0], 0, time.Now().Add(resolveInterval)
+	defer q.publishFill(q.getFill())
+	q.fragments, q.size = spare[:0], 0
 	q.takenCount++
 	return fragments, after
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -100,6 +101,11 @@ func (f *feed) run(ctx context.Context) error {
 	defer worker.Stop()
 	worker.Set(stage.WaitInput)
 	f.index.SetFeedWorker(worker)
+	var resolver sync.WaitGroup
+	defer resolver.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	resolver.Go(func() { f.index.ResolveContinuously(ctx) })
 	f.cursor, f.receivedCount = f.index.GetCursor(), 0
 	f.service.status.Update(func(status *Status) { status.Feed = f.cursor.Feed })
 	err := f.sealIfNeeded(ctx)
@@ -153,8 +159,8 @@ func (f *feed) handleBatch(
 		changeCount += len(fragment.Changes)
 	}
 	f.service.metrics.changeCount.Add(float64(changeCount))
-	if err := f.index.ResolveIfDue(); err != nil || f.index.GetInvisibleCount() <= maxInvisibleCount {
-		return err
+	if f.index.GetInvisibleCount() <= maxInvisibleCount {
+		return nil
 	}
 	return f.refreshCatalog(ctx)
 }
