@@ -1,0 +1,46 @@
+# Reading pages ahead of the applier
+
+## Problem
+
+Eight backends wait for one page each. An update of an indexed column reads about three, so at 1 ms a read the applier cannot exceed
+2,700 changes/s, however many reads the disk could serve at once.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| More writing connections | Each needs a batch of its own in memory, and adds a stage of dependent keys to every later batch. |
+| `pg_prewarm` of block numbers | The leaf's number needs pageinspect and a superuser. |
+| `ORDER BY c DESC LIMIT 1` to reach the leaf of a new entry | It fetches a heap page as well, unless that is all-visible. |
+| An empty range, `c > v AND c <= v` (chosen) | PostgreSQL does not notice the contradiction, descends to the leaf and reads nothing else. A test counts the blocks of each relation. |
+| Sorting minutes of the log on disk, so that a page is written once | Not built. A stretch must be one transaction, and so runs on one backend, at 80,000 to 100,000 rows/s. That is less than the source writes. A ten-minute break puts only two changes on each page of 1.5 billion rows. |
+
+Heap pages of a one-column key are read by a bitmap scan, which requests all of a statement's at once. With `io_method = worker` PostgreSQL 18 would queue them for three
+processes, so it uses an index scan there (reasoned, not measured).
+
+No write waits for the read-ahead, and it ignores its errors, so it cannot change a result.
+
+## When it runs
+
+On cached pages the lookups only cost processor time. The statistics cannot tell the operating system's cache from the disk, and the duration of a
+whole query also grows with the processors' load, which would switch the read-ahead on exactly when it hurts. So a sample of 64 lookups returns the server's clock after each.
+Preemption delays one of them, and the disk many. The leaves of updated rows are read only while at least a quarter of the table's updates are not heap-only.
+
+## Result
+
+`BenchmarkUncachedRows`: 40,000 random updates of an indexed column among 6 million rows, after a restart and with the files evicted. PostgreSQL 15, four cores of a
+busy machine, single runs. A preloaded library switched the kernel's own read-ahead off, which would have loaded so small a table, and added the delay.
+
+| Thousand changes/s | Without | With | Plain SQL on 8 connections | 32 | 128 |
+|---|---|---|---|---|---|
+| 1 ms more for each read | 1.6 | 19.4 | 3.4 | 12.7 | 19.9 |
+| The machine's disk | 7.8 | 23.0 | 24.3 | 36.4 | 28.7 |
+
+The plain SQL of the runs without it had 19.8 and 24.1 at best. From about 20,000 changes/s the four cores are the limit, and the second lookup of each page then costs time.
+
+The first runs had the kernel's read-ahead on and no delay, because the test servers get an empty environment. They showed 0.4 to 0.8 times the best SQL.
+
+## Limits
+
+GIN, GiST and hash pages, the page that takes a row which leaves its own, and the rows of a table without a key are not read ahead. An entry with many
+duplicates can belong to another leaf than the last of its value.
