@@ -3,6 +3,8 @@ package apply_test
 import (
 	"context"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,4 +130,44 @@ func TestSlowLookupsAreReadAheadOnHalfOfTheFreeConnections(t *testing.T) {
 	}
 	require.NoError(t, <-result)
 	require.Equal(t, apply.RowCounts{Written: 3000}, target.counts)
+}
+
+func TestReaderIsEndedOnlyIfItsSnapshotMakesTheApplierFallBehind(t *testing.T) {
+	t.Parallel()
+	for name, hasHotRows := range map[string]bool{"hot rows": true, "inserts": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			target := newTarget(t)
+			dsn := target.options.Database.DSN
+			target.options.Config.BatchSize, target.options.Config.MaxLockWait = 1, 100*time.Millisecond
+			target.options.Config.Connections = 2
+			// A page holds few versions of these rows.
+			pgtest.Exec(t, dsn, `DROP INDEX item_lower_idx; ALTER TABLE item ALTER name SET STORAGE PLAIN;
+				INSERT INTO item VALUES (0)`)
+			reader := pgtest.Connect(t, dsn)
+			_, err := reader.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+			require.NoError(t, err)
+			var isEnded atomic.Bool
+			target.options.OnBlocked = func(message string) { isEnded.Store(strings.HasSuffix(message, "its session was ended")) }
+			var commitCount atomic.Int64
+			target.options.OnCommit = func(apply.Commit) { commitCount.Add(1) }
+			require.NoError(t, apply.Run(t.Context(), target.options, func(_ context.Context, pipeline *apply.Pipeline) error {
+				// The applier looks for an old snapshot every two seconds.
+				endTime := time.Now().Add(time.Minute)
+				for position := change.Position(0); !isEnded.Load() && time.Now().Before(endTime); position++ {
+					next := insertItem(fmt.Sprint(position+1), "")
+					if hasHotRows {
+						next = updateItem("0", strings.Repeat("x", 1500))
+					} else if commitCount.Load() < 1000 {
+						endTime = time.Now().Add(5 * time.Second)
+					}
+					require.NoError(t, pipeline.Append(&change.Transaction{StartPosition: position, Changes: []change.Change{next}}))
+				}
+				return pipeline.Drain()
+			}))
+			require.Equal(t, hasHotRows, isEnded.Load())
+			_, err = reader.Exec(t.Context(), "SELECT 1")
+			require.Equal(t, hasHotRows, err != nil)
+		})
+	}
 }

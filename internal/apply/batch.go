@@ -141,6 +141,10 @@ func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*predecess
 		}
 		chunks, stopBuilding := planned.startBuilding(firstStage, lastStage)
 		err = p.waitForCommits(current, earlierBatches[:lastStage], current.rollbackRequested)
+		finishMeasuring, previousCount := func(int64) {}, total.Written
+		if err == nil && lastStage == len(earlierBatches) {
+			finishMeasuring = p.measureLastStage(current, len(earlierBatches))
+		}
 		for err == nil {
 			current.worker.Set(stage.Computing)
 			statements, isOpen := <-chunks
@@ -153,6 +157,9 @@ func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*predecess
 			total.Add(counts)
 		}
 		stopBuilding()
+		if err == nil {
+			finishMeasuring(total.Written - previousCount)
+		}
 		firstStage = lastStage + 1
 	}
 	return total, err

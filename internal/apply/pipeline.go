@@ -69,6 +69,7 @@ type Pipeline struct {
 	workers sync.WaitGroup
 
 	readAhead *readAhead
+	snapshots snapshotState
 	// commitMutex is held from the update of lagproof.position to its commit.
 	commitMutex sync.Mutex
 

@@ -10,5 +10,7 @@ fi
 LAGPROOF_BINARY=$(realpath -e "$1")
 export LAGPROOF_BINARY
 cd "$(dirname "$0")"
-go test -run '^$' -bench '^BenchmarkWorkload$' -benchtime 1x -timeout 0 -first-seed "$2" -seeds "$3" "${@:4}" |
-  awk '/^[0-9]+ workloads: / { summary = $0; next } { print; fflush() } END { print summary }'
+output_path=$(mktemp)
+trap 'rm -f "$output_path"' EXIT
+go test -run '^$' -bench '^BenchmarkWorkload$' -benchtime 1x -timeout 0 -first-seed "$2" -seeds "$3" "${@:4}" | tee "$output_path"
+grep -E '^[0-9]+ workloads: ' "$output_path"

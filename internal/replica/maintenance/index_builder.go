@@ -48,8 +48,9 @@ type IndexBuilder struct {
 	mutex sync.Mutex
 	// backendIDs has the running build of each table, or 0 until that has connected.
 	backendIDs map[uint32]uint32
-	// retryTimes is keyed by the OID of an index.
-	retryTimes map[uint32]time.Time
+	// retryTimes and cancelCounts are keyed by the OID of an index.
+	retryTimes   map[uint32]time.Time
+	cancelCounts map[uint32]int
 }
 
 type pendingIndexes struct {
@@ -60,7 +61,9 @@ type pendingIndexes struct {
 
 // NewIndexBuilder returns the builder of the node's own copy. It does nothing before the first Wake.
 func NewIndexBuilder(env *host.Environment) *IndexBuilder {
-	return &IndexBuilder{env: env, backendIDs: map[uint32]uint32{}, retryTimes: map[uint32]time.Time{}}
+	return &IndexBuilder{
+		env: env, backendIDs: map[uint32]uint32{}, retryTimes: map[uint32]time.Time{}, cancelCounts: map[uint32]int{},
+	}
 }
 
 // Wake makes the builder read lagproof.pending_index.
@@ -88,6 +91,8 @@ func (b *IndexBuilder) WaitForRequiredIndexes(ctx context.Context, err error) {
 // ListConditions implements readiness.Source.
 func (b *IndexBuilder) ListConditions() (conditions []readiness.Condition) {
 	pending, _ := b.pending.Get()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	for _, index := range pending.indexes {
 		condition := readiness.Condition{
 			Kind: readiness.KindIndex, IsTargetOnly: true, Remedy: "wait",
@@ -96,6 +101,8 @@ func (b *IndexBuilder) ListConditions() (conditions []readiness.Condition) {
 		if index.Error != "" {
 			condition.Message = fmt.Sprintf("the build of index %s has failed and is retried: %s", index.Name, index.Error)
 			condition.Remedy = "remove the cause, or drop the index on the primary"
+		} else if cancelCount := b.cancelCounts[index.OID]; cancelCount > 1 {
+			condition.Remedy = fmt.Sprintf("wait, and run no DDL on its table meanwhile, which has restarted the build %d times", cancelCount)
 		}
 		conditions = append(conditions, condition)
 	}
@@ -188,9 +195,13 @@ func (b *IndexBuilder) runBuild(ctx context.Context, index ddl.PendingIndex) {
 	switch code := postgres.GetSQLState(err); {
 	case err == nil:
 		b.builtCount.Add(1)
+		delete(b.cancelCounts, index.OID)
 	case ctx.Err() != nil:
 	case code == "" || pgerrcode.IsOperatorIntervention(code) || pgerrcode.IsTransactionRollback(code) ||
 		code == pgerrcode.LockNotAvailable:
+		if code == pgerrcode.QueryCanceled {
+			b.cancelCounts[index.OID]++
+		}
 		b.retryTimes[index.OID] = time.Now().Add(buildRetryDelay)
 		b.env.Logger.Info("an index build was interrupted, and starts again", "index", index.Name, "error", err.Error())
 	default:
