@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -32,6 +33,8 @@ type batch struct {
 	// isCheckpointOptional is true if the batch may continue past the checkpoint of row, and hasPassedCheckpoint if it has
 	// continued past an earlier one.
 	isCheckpointOptional, hasPassedCheckpoint bool
+	// dependents is set only if the batch started while another was running.
+	dependents dependentCounts
 	// awaited is the last batch for whose commit this one has waited.
 	awaited atomic.Pointer[predecessor]
 	// isConnecting is true while a batch that started without a session has none. If its predecessor commits
@@ -55,6 +58,7 @@ func newBatch(previousPosition change.Position) *batch {
 // predecessor is what one batch knows of an earlier one. It keeps no rows in memory once the later batch is planned.
 type predecessor struct {
 	tables            map[*table]*tableChanges
+	changeCount       int
 	probed, committed <-chan struct{}
 }
 
@@ -98,7 +102,12 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*predecessor) (er
 	if err := p.reportToCopy(current.session, &current.changes); err != nil {
 		return err
 	}
-	return p.commitTransaction(current.session, commit)
+	startTime := time.Now()
+	if err := p.commitTransaction(current.session, commit); err != nil {
+		return err
+	}
+	p.adjustSizeLimit(current, time.Since(startTime))
+	return nil
 }
 
 // obtainSession opens a session for current. At the server's connection limit it takes that of the previous batch
@@ -153,7 +162,9 @@ func (p *Pipeline) writeConcurrently(current *batch, earlierBatches []*predecess
 				break
 			}
 			var counts RowCounts
+			startTime := time.Now()
 			counts, err = current.session.executeStatements(p.ctx, statements)
+			current.dependents.writeDuration += time.Since(startTime)
 			total.Add(counts)
 		}
 		stopBuilding()
@@ -173,6 +184,9 @@ func (p *Pipeline) planBatch(current *batch, earlierBatches []*predecessor) (*pl
 	}
 	current.worker.Set(stage.Computing)
 	planned := newPlan(&current.changes, p.getInsertMode(), earlierSets)
+	if count := len(earlierBatches); count > 0 {
+		current.dependents = planned.countDependentWrites(len(current.changes.changes), earlierBatches[count-1].changeCount)
+	}
 	current.worker.Set(stage.WaitDatabase)
 	err := current.session.executeSQL(p.ctx, beginConcurrentSQL)
 	if err == nil {

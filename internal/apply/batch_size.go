@@ -72,11 +72,14 @@ func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {
 		changes.byteCount*divisor >= factor*int(p.options.Config.BatchBytes)
 }
 
+func (p *Pipeline) getBacklogLimitLocked() int {
+	return min(p.history.backlogChangeCount/backlogDivisor, maxCountFactor*maxBatchFactor*p.options.Config.BatchSize)
+}
+
 func (p *Pipeline) isFullLocked(candidate *batch) bool {
 	changes := &candidate.changes
 	changeCount := len(changes.changes)
-	backlogLimit := min(p.history.backlogChangeCount/backlogDivisor, maxCountFactor*maxBatchFactor*p.options.Config.BatchSize)
-	return p.isFilled(changes, 1) && (p.history.backlogChangeCount < minBacklogChangeCount || changeCount >= backlogLimit ||
+	return p.exceedsDependentLimitLocked(candidate) || p.isFilled(changes, 1) && (p.history.backlogChangeCount < minBacklogChangeCount || changeCount >= p.getBacklogLimitLocked() ||
 		changes.byteCount+changeOverhead*changeCount >= maxBatchFactor*int(p.options.Config.BatchBytes))
 }
 

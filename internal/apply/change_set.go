@@ -36,6 +36,8 @@ type netChange struct {
 	sourceKey string
 	// rowCountDelta replaces the flags in a table without a key: inserts minus deletes.
 	rowCountDelta int32
+	// firstIndex and lastIndex locate the first and the last change of the key in changeSet.changes, apart from moves.
+	firstIndex, lastIndex int32
 	// wasStored is true if the key had a row before the first change.
 	wasStored bool
 	// isReplaced is true if row does not continue the stored row of key.
@@ -89,7 +91,12 @@ func (s *changeSet) addChange(next rowChange) {
 		changes.mergeMove(&next)
 		return
 	}
-	changes.obtainNetChange(next.key, next.operation != change.OperationInsert).mergeChange(&next)
+	keyCount := len(changes.netChanges)
+	merged := changes.obtainNetChange(next.key, next.operation != change.OperationInsert)
+	if merged.lastIndex = int32(len(s.changes) - 1); len(changes.netChanges) > keyCount {
+		merged.firstIndex = merged.lastIndex
+	}
+	merged.mergeChange(&next)
 }
 
 // obtainNetChange returns a pointer that is valid until the next call. wasStored applies if key is new.

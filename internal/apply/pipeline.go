@@ -102,7 +102,9 @@ type Pipeline struct {
 	idleSessions []*session
 	// isSpeculationSuspended is true while the oldest batch runs its fallback.
 	isSpeculationSuspended bool
-	history                batchHistory
+	// dependentLimit, unless it is 0, is the number of changes that fills a batch, however large it could otherwise be.
+	dependentLimit int
+	history        batchHistory
 }
 
 // Run calls feed with a Pipeline and a context that ends when the pipeline fails. It returns the first
@@ -348,7 +350,9 @@ func (p *Pipeline) startBatchLocked() {
 	p.recordStartLocked(p.open)
 	started, earlierBatches := p.open, make([]*predecessor, len(p.running))
 	for index, earlier := range p.running {
-		earlierBatches[index] = &predecessor{tables: earlier.changes.tables, probed: earlier.probed, committed: earlier.committed}
+		earlierBatches[index] = &predecessor{
+			tables: earlier.changes.tables, changeCount: len(earlier.changes.changes), probed: earlier.probed, committed: earlier.committed,
+		}
 	}
 	p.open, p.running = nil, append(p.running, started)
 	if lastIndex := len(p.idleSessions) - 1; lastIndex >= 0 {

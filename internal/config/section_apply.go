@@ -10,7 +10,8 @@ type Apply struct {
 	BatchBytes ByteSize `yaml:"batch_bytes" validate:"positive"`
 	// Connections is the number of batches that one applier writes concurrently. They commit in log order.
 	Connections int `yaml:"connections" validate:"positive"`
-	// MaxLockWait is how long a schema change waits for the readers of a replica before their transactions are ended.
+	// MaxLockWait is how long a schema change waits for the readers of a replica, or a reader's snapshot may overload the
+	// applier, before their transactions are ended.
 	MaxLockWait time.Duration `yaml:"max_lock_wait" validate:"positive"`
 }
 

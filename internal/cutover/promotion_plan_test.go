@@ -43,6 +43,14 @@ func TestServerThatRefusesTheOperatorsLoginIsReachable(t *testing.T) {
 	server.RunWhileStopped(t, func() { require.False(t, isReachable("refusing")) })
 }
 
+func TestPromotionWaitsForTheBuildOfAUniqueIndex(t *testing.T) {
+	node := config.Node{Name: "target", Site: "target", Shard: "main", Roles: []config.Role{config.RoleLogStore}}
+	planner := shardPlanner{configuration: &config.Config{Nodes: []config.Node{node}}, targetSite: "target", preview: ShardPreview{Name: "main"}}
+	planner.checkTarget(survivorState{State: control.StateStreaming, UnenforcedIndexes: []string{"public.invoice_number"}})
+	require.Len(t, planner.blockers, 1)
+	require.Contains(t, planner.blockers[0].Message, "unique index public.invoice_number is still being built")
+}
+
 func TestPromotionEndsAtTheHighestPositionThatTheTargetCanReach(t *testing.T) {
 	type survivor = rpc.Result[survivorState]
 	newSurvivor := func(site string, state control.State, generation uint64, position change.Position) survivor {
