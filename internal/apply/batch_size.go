@@ -21,15 +21,21 @@ const (
 )
 
 // During a backlog a batch takes a backlogDivisor-th of the changes that were applied since it began, so that the
-// last batches add little to its duration. Such a batch is at most as large as one of many tables, and counts
-// changeOverhead bytes for each change. See journal/decisions/batch-growth.md.
+// last batches add little to its duration. Such a batch is at most as large as one of many tables.
+// See journal/decisions/batch-growth.md.
 const (
 	backlogDivisor = 64
 	// minBacklogChangeCount keeps a small configured size for a short backlog.
 	minBacklogChangeCount = 10_000
-	changeOverhead        = 200
 	// backlogDecayDivisor gives the fraction of that count which each batch that is not filled takes back.
 	backlogDecayDivisor = 16
+)
+
+// The running batches together hold about maxMemoryFactor times config.Apply.BatchBytes at most, with changeOverhead for
+// each change.
+const (
+	maxMemoryFactor = 24
+	changeOverhead  = 200
 )
 
 // While maxWaitingCount batches wait for their predecessors, the path between the commits is the limit. Another batch
@@ -72,6 +78,18 @@ func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {
 		changes.byteCount*divisor >= factor*int(p.options.Config.BatchBytes)
 }
 
+func (s *changeSet) estimateMemory() int { return s.byteCount + changeOverhead*len(s.changes) }
+
+func (p *Pipeline) getMemoryLimit() int { return maxMemoryFactor * int(p.options.Config.BatchBytes) }
+
+func (p *Pipeline) isOutOfMemoryLocked() bool {
+	byteCount := 0
+	for _, running := range p.running {
+		byteCount += running.changes.estimateMemory()
+	}
+	return byteCount > p.getMemoryLimit()
+}
+
 func (p *Pipeline) getBacklogLimitLocked() int {
 	return min(p.history.backlogChangeCount/backlogDivisor, maxCountFactor*maxBatchFactor*p.options.Config.BatchSize)
 }
@@ -80,7 +98,7 @@ func (p *Pipeline) isFullLocked(candidate *batch) bool {
 	changes := &candidate.changes
 	changeCount := len(changes.changes)
 	return p.exceedsDependentLimitLocked(candidate) || p.isFilled(changes, 1) && (p.history.backlogChangeCount < minBacklogChangeCount || changeCount >= p.getBacklogLimitLocked() ||
-		changes.byteCount+changeOverhead*changeCount >= maxBatchFactor*int(p.options.Config.BatchBytes))
+		changes.estimateMemory()*max(p.options.Config.Connections, maxMemoryFactor/maxBatchFactor) >= p.getMemoryLimit())
 }
 
 // isClosedLocked reports whether candidate, which has not been able to start, accepts no further transaction.
@@ -99,7 +117,7 @@ func (p *Pipeline) shouldStartLocked() bool {
 	switch {
 	case len(p.running) == 0:
 		return open.isLast || p.isClosedLocked(open) || p.hasWaitedForCommitIntervalLocked()
-	case p.isSpeculationSuspended || len(p.running) >= p.options.Config.Connections:
+	case p.isSpeculationSuspended || len(p.running) >= p.options.Config.Connections || p.isOutOfMemoryLocked():
 		return false
 	case open.isLast || p.isClosedLocked(open):
 		return true

@@ -25,7 +25,9 @@ const (
 	// minPagesPerRow is the mean number of heap pages, a few hundred versions, from which the writes that wait for the
 	// previous batch show that they are slow because of old versions. A write otherwise reads two to five.
 	minPagesPerRow = 10
-	pageCountSQL   = "SELECT coalesce(sum(pg_stat_get_xact_blocks_fetched(oid)), 0)::bigint FROM unnest($1::oid[]) AS oid"
+	// minOverloadedCount is the number of batches before one of an applier that is behind. Memory may admit no more.
+	minOverloadedCount = 7
+	pageCountSQL       = "SELECT coalesce(sum(pg_stat_get_xact_blocks_fetched(oid)), 0)::bigint FROM unnest($1::oid[]) AS oid"
 
 	// Unlike hidePositionSQL, this rewrite keeps the row for older snapshots. A plain VACUUM could not truncate the
 	// table, because the row stays on the last page.
@@ -58,8 +60,8 @@ type snapshotState struct {
 // maintain snapshotState.overloadTime.
 func (p *Pipeline) measureLastStage(current *batch, earlierCount int) (finish func(rowCount int64)) {
 	state := &p.snapshots
-	// With a connection to spare, the applier is keeping up.
-	if !state.isOld.Load() || earlierCount < p.options.Config.Connections-1 {
+	// While it keeps up, the applier runs few batches at once.
+	if !state.isOld.Load() || earlierCount < min(p.options.Config.Connections-1, minOverloadedCount) {
 		state.overloadTime.Store(nil)
 		return func(int64) {}
 	}

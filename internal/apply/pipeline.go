@@ -28,6 +28,9 @@ import (
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
+// freeConnectionDivisor gives the fraction of the server's free connections up to which more than the required ones write.
+const freeConnectionDivisor = 4
+
 // maxTransactionBatches is the multiple of the batch limits up to which a transaction is held in memory.
 const maxTransactionBatches = 3
 
@@ -132,6 +135,12 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 		return err
 	}
 	p.idleSessions = []*session{first}
+	var freeCount int
+	if err := first.conn.QueryRow(p.ctx, freeConnectionsSQL).Scan(&freeCount); err != nil {
+		return fmt.Errorf("count the free connections: %w", err)
+	}
+	p.options.Config.Connections = max(options.Config.GetRequiredConnections(),
+		min(options.Config.Connections, freeCount/freeConnectionDivisor))
 	if err := p.dropTemporaryIndexes(first); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ const (
 	// minReadAheadChangeCount is the size of the smallest set that is read ahead. An applier that keeps up has smaller ones.
 	minReadAheadChangeCount = 256
 	// readersPerConnection is the most connections of the read-ahead for each of config.Apply.Connections.
-	readersPerConnection = 16
+	readersPerConnection = 8
 	// lookupsPerQuery is small enough that one batch occupies every connection.
 	lookupsPerQuery = 128
 	// A set samples at most maxQuietTableCount tables that turn out to be cached.
@@ -117,7 +117,7 @@ func (r *readAhead) sampleTables(request *readRequest) {
 	for target, changes := range request.tables {
 		state := &target.readPaths
 		dueTime := state.nextSampleTime.Load()
-		if quietCount == maxQuietTableCount || len(changes.netChanges) < minSampleSize || time.Now().UnixNano() < dueTime ||
+		if quietCount == maxQuietTableCount || len(changes.netChanges) < 2*minSampleSize || time.Now().UnixNano() < dueTime ||
 			!state.nextSampleTime.CompareAndSwap(dueTime, math.MaxInt64) {
 			continue
 		}

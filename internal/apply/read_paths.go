@@ -24,12 +24,13 @@ var indexPathsQuery string
 
 const (
 	// A sample has up to maxSampleSize lookups, and needs minSampleSize.
-	minSampleSize, maxSampleSize = 4, 64
-	// A lookup that takes minMissDuration has waited for the disk, or else its backend was preempted. So a path is
-	// read ahead only after minMissCount of them, which cost each lookup minMeanWait, about what a write computes.
-	minMissDuration = 60 * time.Microsecond
-	minMissCount    = 2
-	minMeanWait     = 10 * time.Microsecond
+	minSampleSize, maxSampleSize = 8, 64
+	// A lookup of cached pages can take minMissDuration too: it can be preempted, wait for a lock, or be the first of its
+	// backend to touch shared memory. So a sample shows reads from the disk only with minMissCount such lookups, which
+	// cost each lookup minMeanWait, several times what a write computes. One counts as at most maxMissDuration.
+	minMissDuration, maxMissDuration = 100 * time.Microsecond, time.Millisecond
+	minMissCount                     = 4
+	minMeanWait                      = 50 * time.Microsecond
 	// maxQuietSampleCount is the number of consecutive samples without that result which a path stays active for.
 	maxQuietSampleCount = 3
 	// The interval between the samples of a table doubles while none of its paths is active.
@@ -124,23 +125,22 @@ func (p *readPath) readPages(ctx context.Context, conn *pgconn.PgConn, netChange
 	return conn.ExecBatch(ctx, &batch).Close()
 }
 
-// sample times the lookups of some of netChanges in the server, and so decides whether the path is active.
+// sample decides whether the path is active. Two consecutive samples of other rows must agree to activate it.
 func (p *readPath) sample(ctx context.Context, conn *pgconn.PgConn, netChanges []netChange) {
 	var sampled []*netChange
-	stride := max(1, len(netChanges)/(8*maxSampleSize))
-	for index := len(netChanges) - 1; index >= 0 && len(sampled) < maxSampleSize; index -= stride {
+	stride := max(1, len(netChanges)/(16*maxSampleSize))
+	for index := len(netChanges) - 1; index >= 0 && len(sampled) < 2*maxSampleSize; index -= stride {
 		if p.isUsedBy(&netChanges[index]) {
 			sampled = append(sampled, &netChanges[index])
 		}
 	}
-	if len(sampled) < minSampleSize {
-		return
+	isSlow := func(rows []*netChange) bool {
+		result := conn.ExecParams(ctx, p.timedSQL, p.buildParameters(rows), nil, tablesql.BinaryFormat, tablesql.BinaryFormat).Read()
+		return result.Err == nil && waitsForDisk(result.Rows[0][0])
 	}
-	result := conn.ExecParams(ctx, p.timedSQL, p.buildParameters(sampled), nil, tablesql.BinaryFormat, tablesql.BinaryFormat).Read()
-	switch {
-	case result.Err != nil:
-		p.remainingSampleCount.Store(0)
-	case waitsForDisk(result.Rows[0][0]):
+	switch half := len(sampled) / 2; {
+	case half < minSampleSize:
+	case isSlow(sampled[:half]) && isSlow(sampled[half:]):
 		p.remainingSampleCount.Store(maxQuietSampleCount)
 	case p.isActive():
 		p.remainingSampleCount.Add(-1)
@@ -155,7 +155,7 @@ func waitsForDisk(times []byte) bool {
 	for offset := timeSize; offset < len(times); offset += timeSize {
 		microseconds := binary.BigEndian.Uint64(times[offset:]) - binary.BigEndian.Uint64(times[offset-timeSize:])
 		if duration := time.Duration(microseconds) * time.Microsecond; duration >= minMissDuration {
-			missCount, totalWait = missCount+1, totalWait+duration
+			missCount, totalWait = missCount+1, totalWait+min(duration, maxMissDuration)
 		}
 	}
 	return missCount >= minMissCount && totalWait >= minMeanWait*time.Duration(len(times)/timeSize)

@@ -15,6 +15,12 @@ type Apply struct {
 	MaxLockWait time.Duration `yaml:"max_lock_wait" validate:"positive"`
 }
 
+// GetRequiredConnections returns the part of Connections that an applier opens however few the server has free.
+func (a Apply) GetRequiredConnections() int {
+	const maxRequiredCount = 8
+	return min(a.Connections, maxRequiredCount)
+}
+
 func newDefaultApply() Apply {
-	return Apply{BatchSize: 10000, BatchBytes: 16 << 20, Connections: 8, MaxLockWait: 30 * time.Second}
+	return Apply{BatchSize: 10000, BatchBytes: 16 << 20, Connections: 16, MaxLockWait: 30 * time.Second}
 }

@@ -91,7 +91,12 @@ func TestLogIsAppliedAndVerifiedDuringAnIndexBuild(t *testing.T) {
 			"ALTER TABLE item ADD note text", "CREATE INDEX CONCURRENTLY dropped ON item (suspend(id))", "DROP INDEX dropped",
 			"CREATE INDEX CONCURRENTLY ON item (suspend(id))", "DELETE FROM item WHERE id = 200")
 		f.RequireMatch()
+		// The replica repeats this, which must not wait for the build's lock.
+		f.execute("ANALYZE item")
+		f.waitForReplica("the ANALYZE to be due", `EXISTS (SELECT FROM pg_stat_activity
+			WHERE application_name = 'lagproof maintenance' AND query ~ '^ANALYZE|pg_partition_ancestors')`)
 	})
+	require.NotContains(t, f.ReadLog("cloud-a-0"), "deadlock")
 	require.Equal(t, "kept", pgtest.QueryValue[string](t, f.replica, "SELECT obj_description('item_code'::regclass)"))
 
 	f.suspendBuild("CREATE INDEX ON event (suspend(code))", func() {

@@ -43,6 +43,14 @@ const (
 	freezeSQL           = "VACUUM (FREEZE, INDEX_CLEANUP off, TRUNCATE off)"
 	freezeAndAnalyzeSQL = "VACUUM (FREEZE, INDEX_CLEANUP off, TRUNCATE off, ANALYZE)"
 
+	// vacuumTargetSQL returns the name of table $1, and whether the IndexBuilder has work on it or on a partition. A
+	// statement that waited for that build's lock would hold a snapshot, for which the build waits in turn.
+	vacuumTargetSQL = `
+		SELECT oid::regclass::text, EXISTS (
+			SELECT FROM lagproof.pending_index
+			WHERE error IS NULL AND (table_oid = $1 OR $1 IN (SELECT pg_partition_ancestors(table_oid)::oid)))
+		FROM pg_class WHERE oid = $1`
+
 	// cancelBlockersSQL cancels a Queue's statements for whose lock on a table DDL waits. It avoids pg_stat_activity,
 	// which is slow with thousands of sessions.
 	cancelBlockersSQL = `
@@ -345,7 +353,13 @@ func (t *task) run(ctx context.Context, conn *pgx.Conn) error {
 		return schema.BuildEarly(ctx, conn, t.buildID, t.isExclusive)
 	}
 	var name string
-	err := conn.QueryRow(ctx, "SELECT oid::regclass::text FROM pg_class WHERE oid = $1", t.table.OID).Scan(&name)
+	var isBuilding bool
+	err := conn.QueryRow(ctx, vacuumTargetSQL, t.table.OID).Scan(&name, &isBuilding)
+	for err == nil && isBuilding {
+		if err = host.Sleep(ctx, buildRetryDelay); err == nil {
+			err = conn.QueryRow(ctx, vacuumTargetSQL, t.table.OID).Scan(&name, &isBuilding)
+		}
+	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil
 	} else if err == nil {

@@ -99,7 +99,7 @@ func computeDemand(inspected Copy, copies []Copy, configuration *config.Config) 
 	}
 	gatewayCount := len(configuration.SelectNodes(config.RoleGateway, "", ""))
 	// Each copy can become a replica, and the primary serves the initial copy of all others at once.
-	workerCount := max(configuration.Apply.Connections, configuration.Copy.Workers, configuration.Schema.IndexWorkers)
+	workerCount := max(configuration.Apply.GetRequiredConnections(), configuration.Copy.Workers, configuration.Schema.IndexWorkers)
 	result := demand{
 		slotCount: inspected.Facts.Capacity.OwnSlotCount, senderCount: inspected.Facts.Capacity.OwnSenderCount,
 	}
@@ -113,7 +113,7 @@ func computeDemand(inspected Copy, copies []Copy, configuration *config.Config) 
 	}
 	if !inspected.IsPrimary {
 		// The initial copy loads, applies and builds indexes at once, but before the clients connect.
-		copyCount := configuration.Apply.Connections + configuration.Copy.Workers + configuration.Schema.IndexWorkers
+		copyCount := configuration.Apply.GetRequiredConnections() + configuration.Copy.Workers + configuration.Schema.IndexWorkers
 		workerCount = max(workerCount, copyCount-result.addedClientCount)
 	}
 	result.ownConnectionCount = serviceConnectionCount + gatewayCount*gatewayConnectionCount + configuration.Scrub.Workers + workerCount

@@ -5,7 +5,7 @@ source "$(dirname "$0")/../lib/local_cluster.sh" || exit 2
 
 create_cluster <<'SQL'
 CREATE FUNCTION delay(value int) RETURNS int LANGUAGE sql IMMUTABLE SET search_path = public
-  AS 'SELECT pg_sleep(4) WHERE value = 1; SELECT value';
+  AS 'SELECT pg_sleep(3) WHERE value = 1; SELECT value';
 CREATE TABLE invoice (id int PRIMARY KEY, padding char(900) DEFAULT '') WITH (fillfactor = 10);
 CREATE TABLE customer (LIKE invoice INCLUDING ALL);
 INSERT INTO invoice SELECT generate_series(1, 4200);
@@ -20,4 +20,4 @@ done
 wait_until 30 is_sql_result 1 cloud-b dsn "SELECT count(*) FROM pg_attrdef WHERE pg_get_expr(adbin, adrelid) LIKE '''12''%'" ||
   fail_setup "cloud-b lacks the last statement"
 is_sql_result t cloud-b dsn "SELECT indisvalid FROM pg_index WHERE indexrelid = 'delayed'::regclass" && report_fault_gone "the index is valid"
-report_fault_exists "a build of 4 s has not ended after 12 s"
+report_fault_exists "a build of 3 s has not ended after 12 s"
