@@ -29,7 +29,7 @@ func TestFailoverWithALateAgentReadsOnlyTheRowsOfTheGap(t *testing.T) {
 		cluster.InjectFault("kill", node, "--only", "process")
 	}
 	pgtest.Exec(t, dsn, `DELETE FROM invoice WHERE id <= 3; UPDATE invoice SET content = repeat('y', 9000) WHERE id = 970;
-		INSERT INTO invoice VALUES (2000)`)
+		INSERT INTO invoice VALUES (2000); INSERT INTO event VALUES (1, 'event-1.'), (2000, 'new')`)
 	gapSegment := pgtest.QueryValue[string](t, dsn, switchSegmentSQL)
 	cluster.InjectFault("failover", "onprem-0", "--only", "database")
 	cluster.InjectFault("start", "onprem-0-standby")
@@ -49,6 +49,8 @@ func TestFailoverWithALateAgentReadsOnlyTheRowsOfTheGap(t *testing.T) {
 	cluster.InjectFault("start", "onprem-0")
 	cluster.WaitForMatch()
 
+	// The repair of each replica finds the rows of a table without a key by a scan.
+	initialCounts["event"] += 1002 * (len(harness.Sites) - 1)
 	for table, initialCount := range initialCounts {
 		require.Less(t, countReadRows(t, dsn, table)-initialCount, 500, table)
 	}

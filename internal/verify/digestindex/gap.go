@@ -77,8 +77,7 @@ func (x *Index) skipTableGap(t *table, evidence GapEvidence) error {
 	writes, hasEveryWrite := evidence.Writes.Get(t.FileNode), evidence.HasEveryWrite(t.Catalog.OID)
 	removedKeys, oldestXID := writes.DecodeKeys(t.Catalog), max(1, uint32(evidence.Horizon.OldestXID))
 	hasUnnamedRemovals := int64(len(removedKeys)) < writes.RemovedCount
-	// A change of a table without a key does not say which of several equal rows it affects.
-	needsPass := !hasEveryWrite || hasUnnamedRemovals || t.IsKeyless() && len(writes.Locations) > 0
+	needsPass := !hasEveryWrite || hasUnnamedRemovals || t.IsKeyless() && (!t.IsBuilt || t.Gap.IsOpen())
 	// The file of a truncated table is unknown until the next checkpoint, so another TRUNCATE would not show.
 	// It may also have adopted the file of a TRUNCATE in the gap.
 	if t.AdoptsFileNode || writes.IsNewFile || !t.IsBuilt && (needsPass || t.Pass.LacksInserts || t.Pass.ReadsKeysOnly) {

@@ -23,6 +23,9 @@ type MissedRows struct {
 	LastBatchNumber uint32 `json:"last_batch_number"`
 	// OldestXID is the lowest ID of a transaction that can have written them.
 	OldestXID uint32 `json:"oldest_xid"`
+	// HasRemovals is true if the feed has meanwhile removed a row of a table without a key. That can be a missed row or an
+	// equal one, so only a gap pass can count them.
+	HasRemovals bool `json:"has_removals,omitempty"`
 }
 
 // MissedBatch has ascending locations of row versions that a gap wrote.
@@ -102,7 +105,10 @@ func (s *Scan) MergeMissedRows(chunk *Chunk, batch MissedBatch) error {
 		for index, fetched := range chunk.lookups {
 			previous := x.writer.getRow(t, fetched)
 			next := previous
-			if previous.hasDuplicate {
+			if t.IsKeyless() {
+				next = t.carryKeylessRow(fetched.key, &previous)
+				next.count, next.origin = next.count+1, OriginWAL
+			} else if previous.hasDuplicate {
 				// Only a read by key counts the duplicates.
 				next.isQueued = true
 			} else if changes[index] == nil {
@@ -118,9 +124,24 @@ func (s *Scan) MergeMissedRows(chunk *Chunk, batch MissedBatch) error {
 
 func (w *rowWriter) removeMissedBatch(t *table, batch MissedBatch) {
 	w.trees.active.putRecord(getMissedBatchKey(t.ID, batch.number), nil)
-	if t.Missed.BatchCount--; !t.HasMissedRows() {
-		sendSignal(w.scrubSignal)
+	if t.Missed.BatchCount--; t.HasMissedRows() {
+		return
 	}
+	if t.Missed.HasRemovals {
+		t.Missed.HasRemovals = false
+		t.requireGapPass()
+	}
+	sendSignal(w.scrubSignal)
+}
+
+// requireGapPass gives up the proof of the missed rows.
+func (t *table) requireGapPass() {
+	t.openGap(t.Missed.OldestXID, nil)
+	if int32(t.Missed.OldestXID-t.Gap.OldestXID) < 0 {
+		t.Gap.OldestXID = t.Missed.OldestXID
+	}
+	t.Gap.HasEveryWrite = false
+	t.beginPass()
 }
 
 // AbandonMissedBatch leaves the rows of batch, which storage cannot return, to a gap pass. That attributes the damage to keys.
@@ -131,12 +152,7 @@ func (x *Index) AbandonMissedBatch(id TableID, batch MissedBatch) error {
 			sendSignal(x.catalog.signal)
 			return nil
 		}
-		t.openGap(t.Missed.OldestXID, nil)
-		if int32(t.Missed.OldestXID-t.Gap.OldestXID) < 0 {
-			t.Gap.OldestXID = t.Missed.OldestXID
-		}
-		t.Gap.HasEveryWrite = false
-		t.beginPass()
+		t.requireGapPass()
 		x.writer.removeMissedBatch(t, batch)
 		return nil
 	})

@@ -53,7 +53,7 @@ func (x *Index) beginScan(id TableID, readSnapshot snapshot.Snapshot, readsMisse
 		!readQueue(&x.queue, func() bool { return x.queue.visibility.includesApplied(readSnapshot) }) {
 		return nil, ErrSnapshotTooOld
 	}
-	if t.IsKeyless() {
+	if t.IsKeyless() && !readsMissedRows {
 		x.trees.markDirty(t)
 		t.beginPass()
 	}

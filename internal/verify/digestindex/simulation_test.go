@@ -45,10 +45,11 @@ type simulation struct {
 	*fixture
 	random *rand.Rand
 	// states[P][table] has the rows at position P, which transactions[P] produced.
-	states                                   [][][]simulatedRow
-	transactions                             [][]change.Change
-	scans                                    []simulatedScan
-	checkedCount, gapCount, missedBatchCount int
+	states                 [][][]simulatedRow
+	transactions           [][]change.Change
+	scans                  []simulatedScan
+	checkedCount, gapCount int
+	missedBatchCounts      [2]int
 }
 
 func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
@@ -79,7 +80,8 @@ func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
 			}
 			require.Greater(t, s.checkedCount, 10)
 			require.Positive(t, s.gapCount)
-			require.Positive(t, s.missedBatchCount)
+			require.Positive(t, s.missedBatchCounts[0])
+			require.Positive(t, s.missedBatchCounts[1])
 			for _, table := range s.tables {
 				require.Zero(t, s.getTable(table).CorrectionCount, "the scrub corrected a healthy row")
 				require.Greater(t, s.getTable(table).Pass.Number, uint32(2))
@@ -194,7 +196,8 @@ func (s *simulation) generateRow(table testTable, rows []simulatedRow) simulated
 
 func (s *simulation) changeRow(table testTable, rows *[]simulatedRow) change.Change {
 	next := s.generateRow(table, *rows)
-	if s.random.IntN(40) >= len(*rows) {
+	// In some stretches the table without a key is only appended to.
+	if s.random.IntN(40) >= len(*rows) || table.IsKeyless() && s.getHead()%150 < 50 {
 		*rows = append(*rows, next)
 		return table.newChange(change.OperationInsert, nil, newTuple(next.values...))
 	}
@@ -270,7 +273,7 @@ func (s *simulation) startMissedScan(tableIndex int, pages PageRange, batch Miss
 	s.scans = append(s.scans, simulatedScan{tableIndex: tableIndex, pages: pages, barrier: s.getHead(), finish: func() {
 		require.NoError(s, scan.MergeMissedRows(chunk, batch))
 		scan.Close()
-		s.missedBatchCount++
+		s.missedBatchCounts[tableIndex]++
 	}})
 }
 

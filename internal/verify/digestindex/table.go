@@ -214,6 +214,7 @@ func (t *table) amendKeylessWrite(write *keylessWrite) {
 	if t.Gap.IsOpen() {
 		t.Gap.amendKeylessWrite(write)
 	}
+	t.Missed.HasRemovals = t.Missed.HasRemovals || t.HasMissedRows() && write.increment < 0
 	t.scans.amendKeylessWrite(write)
 }
 
