@@ -72,7 +72,7 @@ func TestRewriteWithoutResentRowsIsAMismatchUntilRepaired(t *testing.T) {
 		cluster.RequireIdenticalCopies()
 	}
 
-	t.Run("resent rows keep those that the primary lacks", func(t *testing.T) {
+	t.Run("resent rows leave those that the primary lacks in the quarantine", func(t *testing.T) {
 		replicaDSN := cluster.GetDSN(0, "cloud-a")
 		pgtest.Exec(t, cluster.GetGatewayDSN(0), `CREATE ROLE billing; GRANT CREATE ON SCHEMA public TO billing; SET ROLE billing;
 			CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN true; END';
@@ -87,13 +87,17 @@ func TestRewriteWithoutResentRowsIsAMismatchUntilRepaired(t *testing.T) {
 		harness.WaitUntil(t, "cloud-a has applied the statements", func() bool {
 			return pgtest.QueryValue[bool](t, replicaDSN, "SELECT count(*) > 0 FROM invoice WHERE id = 4")
 		})
-		for table, expected := range map[string]string{"invoice": "1- 2 3 4", "rekeyed": "1- 2 3", "event": "1- 2- 2 2 3"} {
+		for table, expected := range map[string]string{"invoice": "1 2 3", "rekeyed": "1 2 3", "event": "1 2 2 2 3"} {
 			require.Equal(t, expected, pgtest.QueryValue[string](t, replicaDSN,
-				"SELECT string_agg(concat(id, CASE WHEN number < 0 THEN '-' END), ' ' ORDER BY id, number) FROM "+table), table)
+				"SELECT string_agg(row_values ->> 'id', ' ' ORDER BY row_values ->> 'id') FROM lagproof.quarantine WHERE table_name = $1", table), table)
 		}
-		require.Zero(t, pgtest.QueryValue[int](t, replicaDSN, "SELECT count(*) FROM lagproof.quarantine WHERE table_name <> 'token'"))
-		cluster.Verify().RequireExit(t, harness.ExitMismatch)
-		cluster.MustRun("repair", "--from", "onprem", "--timeout", harness.Timeout.String())
+		require.Empty(t, cluster.MustRun("quarantine", "export", "--unproven", "--site", "cloud-b").Stdout)
+		harness.WaitUntil(t, "the rows block a cutover", func() bool {
+			return strings.Contains(cluster.Run("accept").Stdout, "11 rows of public.event, public.invoice, public.rekeyed")
+		})
+		// The table has a function of its owner, and two of the three saved rows with ID 2.
+		requireStdout(t, restoreRows(t, cluster, cluster.MustRun("quarantine", "export", "--site", "cloud-a", "--table", "public.event").Stdout),
+			"Restored 2 rows, and skipped 3")
 		cluster.WaitForMatch()
 		cluster.RequireIdenticalCopies()
 	})
