@@ -56,6 +56,7 @@ func newRelay(env *host.Environment) *relay {
 		worker.Set(stage.Sending)
 		return r.sendChunk(ctx, request, send)
 	})
+	shareEndpoint.Handle(env.Server, (&shareRegistry{reports: map[shareRequest]shareReport{}}).recordReport)
 	return r
 }
 

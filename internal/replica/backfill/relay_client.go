@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -22,6 +23,8 @@ type relayClient struct {
 	epoch uint64
 	// policy belongs to the goroutine of the current round.
 	policy relayPolicy
+	// proposalLimit is the result of computeProposalLimit for the remainingBytes of this copy.
+	remainingBytes, proposalLimit atomic.Int64
 
 	mutex       sync.Mutex
 	isPreparing bool
@@ -36,6 +39,7 @@ func newRelayClient(env *host.Environment, own *relay, epoch uint64) *relayClien
 
 // renewMembership runs until ctx ends, and then reports the last loaded ranges.
 func (c *relayClient) renewMembership(ctx context.Context) {
+	go c.updateProposalLimit(ctx)
 	for ctx.Err() == nil {
 		_, _ = c.claimChunks(ctx, claimRequest{})
 		_ = host.Sleep(ctx, membershipInterval)

@@ -85,6 +85,11 @@ func (r *round) changeUsage(next *lane, byteCount int64, direction int) {
 	next.window.changeUsage(byteCount, direction)
 }
 
+func (r *round) mayPropose() bool {
+	limit := r.relay.proposalLimit.Load()
+	return r.proposalWindow.hasRoom() && (limit == 0 || int64(r.proposalWindow.chunkCount) < limit)
+}
+
 // changeTransferUsage is changeUsage for the windows of the transfer.
 func (r *round) changeTransferUsage(next *chunk, direction int) {
 	r.transferWindow.changeUsage(next.ExpectedBytes, direction)
@@ -128,7 +133,7 @@ func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
 				r.startExport(table)
 				break
 			}
-			if needsOffers = true; !r.proposalWindow.hasRoom() {
+			if needsOffers = true; !r.mayPropose() {
 				break
 			}
 			proposals = append(proposals, r.reserveProposal(table))
@@ -166,8 +171,11 @@ func (r *round) isDirect(next *chunk) bool {
 	return next.RelaySite == r.env.Node.Site
 }
 
-// reportLoadedChunk omits a small table, which the donor serves in fewer round trips than a catch-up read takes.
+// reportLoadedChunk updates the remaining bytes, and tells the directory. That omits a small table,
+// which the donor serves in fewer round trips than a catch-up read takes.
 func (r *round) reportLoadedChunk(loaded *chunk) {
+	progress := r.progress.getProgress()
+	r.relay.remainingBytes.Store(progress.TotalBytes - progress.CopiedBytes)
 	if table := loaded.table; table.source.SizeBytes > getMinChunkSize(r.env.Config.Copy) && findKeyIndexes(table.definition) != nil {
 		r.relay.reportLoaded(loaded.tableRange)
 	}
