@@ -49,6 +49,9 @@ const (
 	// minRefreshInterval follows a new target blocker, which may be only DDL in transit. It is also how often
 	// the agent looks for a change of its copy's state.
 	minRefreshInterval = 100 * time.Millisecond
+	// During the initial copy the refreshes take a copyIdleFactor-th of the time. Both their cost and the duration of the
+	// copy grow with the number of tables.
+	copyIdleFactor, maxCopyRefreshInterval = 30, time.Minute
 )
 
 // CheckRequest is the request of CheckEndpoint.
@@ -175,7 +178,7 @@ const relinkObjectsSQL = "SELECT lagproof.relink_objects()"
 func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn) error {
 	backoff := host.Backoff{Min: minRefreshInterval, Max: refreshInterval}
 	for {
-		state := s.readCopyState(ctx, connection)
+		state, startTime := s.readCopyState(ctx, connection), time.Now()
 		if state.position != "" {
 			if _, err := connection.Exec(ctx, relinkObjectsSQL); err != nil {
 				return fmt.Errorf("update the OIDs and names in schema lagproof: %w", err)
@@ -200,6 +203,9 @@ func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn)
 			delay = backoff.Advance()
 		} else {
 			backoff.Reset()
+		}
+		if state.position == control.StateCopying {
+			delay = min(max(delay, copyIdleFactor*time.Since(startTime)), maxCopyRefreshInterval)
 		}
 		deadline := time.Now().Add(delay)
 		for time.Now().Before(deadline) && s.readCopyState(ctx, connection) == state {

@@ -104,7 +104,7 @@ func (s *scheduler) run(ctx context.Context) {
 		startTime := time.Now()
 		interval := s.schedule(ctx)
 		s.evaluations.Update(func(*struct{}) {})
-		_ = host.Sleep(ctx, min(idleTimeFactor*time.Since(startTime), scheduleInterval/10))
+		_ = host.Sleep(ctx, min(idleTimeFactor*time.Since(startTime), scheduleInterval))
 		select {
 		case <-event:
 		case <-s.index.GetScrubSignal():
@@ -258,8 +258,8 @@ func (s *scheduler) describeHeaps() (heaps map[uint32]heapSummary, hasCurrentCat
 
 // canStartLocked allows one pass and one queue job for each table.
 func (s *scheduler) canStartLocked(candidate job) bool {
-	for running := range s.running {
-		if running.tableID == candidate.tableID && (running.kind == jobQueue) == (candidate.kind == jobQueue) {
+	for kind := range jobKindCount {
+		if _, isRunning := s.running[job{candidate.tableID, kind}]; isRunning && (kind == jobQueue) == (candidate.kind == jobQueue) {
 			return false
 		}
 	}
