@@ -57,7 +57,7 @@ func newRowSupplier(env *host.Environment) *rowSupplier {
 	return &rowSupplier{
 		env: env,
 		getPool: sync.OnceValues(func() (*pgxpool.Pool, error) {
-			return postgres.NewPool(env.GetStageDatabase(stage.Transfer), "copy reader", (env.Config.Copy.Workers+1)/2)
+			return postgres.NewPool(env.GetStageDatabase(stage.Transfer), "copy reader", env.Config.Copy.Workers)
 		}),
 		suppliedRows: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "lagproof_copy_supplied_rows_total",

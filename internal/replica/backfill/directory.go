@@ -92,11 +92,16 @@ func (d *directory) claimChunks(_ context.Context, request claimRequest) (result
 	unseen := d.listUnseenOffers(claimant, request)
 	result.Offers = unseen
 	for _, next := range request.Proposals {
-		// The site proposes again once it knows how far the others have come in this table.
+		loadedSites := slices.DeleteFunc(d.listLoadedSites(next.tableRange), func(site string) bool { return site == request.Site })
+		suppliers := slices.DeleteFunc(slices.Clone(loadedSites), func(site string) bool { return slices.Contains(request.AvoidedSites, site) })
+		result.IsBehind = result.IsBehind || len(suppliers) > 0
+		// The site proposes again once it knows how far the others have come in this table. If it is behind them, only an
+		// overlap matters; their offers would otherwise displace all of its proposals.
 		if !slices.ContainsFunc(unseen, func(other offer) bool {
-			return other.Table == next.Table && other.Range.End > next.Range.Start
+			return other.Table == next.Table && other.Range.End > next.Range.Start &&
+				(len(loadedSites) == 0 || other.Range.Start < next.Range.End)
 		}) {
-			result.Offers = append(result.Offers, d.addOffer(request, next))
+			result.Offers = append(result.Offers, d.addOffer(next, loadedSites, suppliers))
 		}
 	}
 	claimant.seenCount = d.expiredCount + len(d.offers)
@@ -140,9 +145,9 @@ func (d *directory) listUnseenOffers(claimant *member, request claimRequest) (of
 }
 
 // addOffer precedes the read and follows every barrier that a member has reported, so the latest of them is the floor.
-func (d *directory) addOffer(request claimRequest, proposed proposal) offer {
-	added := offer{proposal: proposed, ID: rand.Text(), RelaySite: request.Site}
-	loadedSites := slices.DeleteFunc(d.listLoadedSites(proposed.tableRange), func(site string) bool { return site == request.Site })
+// suppliers are those of loadedSites that may be the relay.
+func (d *directory) addOffer(proposed proposal, loadedSites, suppliers []string) offer {
+	added := offer{proposal: proposed, ID: rand.Text(), RelaySite: proposed.ProposerSite}
 	for site, next := range d.members {
 		if added.Floor = max(added.Floor, next.floor); !slices.Contains(loadedSites, site) {
 			added.ReaderSites = append(added.ReaderSites, site)
@@ -151,10 +156,9 @@ func (d *directory) addOffer(request claimRequest, proposed proposal) offer {
 	if proposed.Exported != nil {
 		added.Floor = proposed.Exported.Floor
 	}
-	loadedSites = slices.DeleteFunc(loadedSites, func(site string) bool { return slices.Contains(request.AvoidedSites, site) })
-	if len(loadedSites) > 0 {
+	if len(suppliers) > 0 && !proposed.NeedsDonor {
 		d.catchUpCount++
-		added.RelaySite, added.IsCatchUp = loadedSites[d.catchUpCount%len(loadedSites)], true
+		added.RelaySite, added.IsCatchUp = suppliers[d.catchUpCount%len(suppliers)], true
 	}
 	d.offers = append(d.offers, timedOffer{added, time.Now().Add(offerRetention)})
 	return added

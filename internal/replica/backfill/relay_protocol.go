@@ -43,6 +43,8 @@ type claimRequest struct {
 
 type claimResponse struct {
 	Offers []offer `json:"offers"`
+	// IsBehind is true if a site that the request does not avoid has loaded the start of a proposal.
+	IsBehind bool `json:"is_behind"`
 	// HasPreparingMember is true if another site will soon be able to share chunks.
 	HasPreparingMember bool `json:"has_preparing_member"`
 }
@@ -57,6 +59,8 @@ type tableRange struct {
 // proposal describes a chunk that a site needs.
 type proposal struct {
 	tableRange
+	// NeedsDonor forbids a catch-up read.
+	NeedsDonor    bool              `json:"needs_donor"`
 	ProposerSite  string            `json:"proposer_site"`
 	ExpectedBytes int64             `json:"expected_bytes"`
 	Exported      *exportedSnapshot `json:"exported"`

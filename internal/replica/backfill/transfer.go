@@ -19,6 +19,9 @@ const (
 	roundTripsPerTransfer = 4
 	// maxOfferAge is how long a chunk that another target proposed waits for room, before this one skips it.
 	maxOfferAge = 4 * time.Second
+	// catchUpLatencyFactor is the multiple of the target latency in which a relay should prepare a catch-up read. That takes
+	// two calls of the donor and a lookup of each key.
+	catchUpLatencyFactor = 3
 	// maxClaimInterval is how often a target that has room, but can propose nothing, asks for offers.
 	maxClaimInterval = 100 * time.Millisecond
 
@@ -35,16 +38,22 @@ type chunk struct {
 	cancelTransfer context.CancelCauseFunc
 	// startTime is zero until the transfer starts.
 	offerTime, startTime time.Time
-	response             response
-	rowCount             int64
+	// headerTime is the arrival of the first message. It belongs to the transfer's goroutine until that ends.
+	headerTime time.Time
+	response   response
+	rowCount   int64
 }
 
 // transferState is the part of a round that moves chunks from the relays into memory.
 type transferState struct {
 	// transferWindow holds each chunk from the start to the end of its transfer, and proposalWindow only those that this site
-	// proposed. The first has twice the target latency, which leaves room for the relays' own reads. With one window, the
+	// reads from the donor. The first has twice the target latency, which leaves room for the relays' own reads. With one window, the
 	// fast transfers from other sites would overload this one's link to the donor.
 	transferWindow, proposalWindow window
+	// catchUpWindow holds the catch-up reads that this site proposed, and follows the time that their relays take.
+	catchUpWindow window
+	// isBehind is that of the last claim with proposals. isCatchUpSlow is true once catchUpWindow has stopped doubling.
+	isBehind, isCatchUpSlow bool
 	// transferring are the chunks in transferWindow, oldest first.
 	transferring []*chunk
 	// roundTrip is the shortest duration of a claim.
@@ -65,7 +74,8 @@ type transferState struct {
 func newTransferState(settings config.Copy, previous *transferState) transferState {
 	return transferState{
 		transferWindow: newWindow(settings, previous.transferWindow.size), proposalWindow: newWindow(settings, previous.proposalWindow.size),
-		roundTrip: previous.roundTrip, retryBackoff: host.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
+		catchUpWindow: newWindow(settings, previous.catchUpWindow.size),
+		roundTrip:     previous.roundTrip, retryBackoff: host.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
 	}
 }
 
@@ -85,15 +95,25 @@ func (r *round) changeUsage(next *lane, byteCount int64, direction int) {
 	next.window.changeUsage(byteCount, direction)
 }
 
-func (r *round) mayPropose() bool {
+// chooseProposalWindow returns the window of the next proposal, or nil if there can be none. A site that is behind reads
+// from the donor too if the other sites supply less than its link and its loaders take.
+func (r *round) chooseProposalWindow() *window {
 	limit := r.relay.proposalLimit.Load()
-	return r.proposalWindow.hasRoom() && (limit == 0 || int64(r.proposalWindow.chunkCount) < limit)
+	switch {
+	case r.isBehind && r.catchUpWindow.hasRoom():
+		return &r.catchUpWindow
+	case r.isBehind && !r.isCatchUpSlow, !r.proposalWindow.hasRoom(), limit > 0 && int64(r.proposalWindow.chunkCount) >= limit:
+		return nil
+	}
+	return &r.proposalWindow
 }
 
 // changeTransferUsage is changeUsage for the windows of the transfer.
 func (r *round) changeTransferUsage(next *chunk, direction int) {
 	r.transferWindow.changeUsage(next.ExpectedBytes, direction)
-	if next.ProposerSite == r.env.Node.Site {
+	if next.ProposerSite == r.env.Node.Site && next.IsCatchUp {
+		r.catchUpWindow.changeUsage(next.ExpectedBytes, direction)
+	} else if next.ProposerSite == r.env.Node.Site {
 		r.proposalWindow.changeUsage(next.ExpectedBytes, direction)
 	}
 }
@@ -133,10 +153,11 @@ func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
 				r.startExport(table)
 				break
 			}
-			if needsOffers = true; !r.mayPropose() {
+			chosen := r.chooseProposalWindow()
+			if needsOffers = true; chosen == nil {
 				break
 			}
-			proposals = append(proposals, r.reserveProposal(table))
+			proposals = append(proposals, r.reserveProposal(table, chosen))
 		}
 	}
 	if len(proposals) > 0 || needsOffers && time.Since(r.claimTime) > maxClaimInterval {
@@ -157,7 +178,7 @@ func (r *round) cancelOverdueTransfers() {
 	for _, next := range r.transferring {
 		timeout := rateDelay + r.relay.policy.getTimeout(next.ExpectedBytes, r.getTargetLatency(), directAge)
 		if next.IsCatchUp {
-			timeout += maxCatchUpWait
+			timeout += maxCatchUpWait + 2*catchUpLatencyFactor*r.getTargetLatency()
 		}
 		if !r.isDirect(next) && time.Since(next.startTime) > timeout {
 			r.relay.policy.avoidRelay(next.RelaySite)
@@ -182,13 +203,14 @@ func (r *round) reportLoadedChunk(loaded *chunk) {
 }
 
 // reserveProposal takes the range and the room of a chunk, so that the next proposal follows it.
-func (r *round) reserveProposal(table *tableLoad) *chunk {
+func (r *round) reserveProposal(table *tableLoad, chosen *window) *chunk {
 	settings := r.env.Config.Copy
 	// Half of a lane's window can be on the link, and the other half must occupy its loaders and their queue.
 	laneChunkCount := int64(max(2*(table.lane.loaderLimit+minChunksInFlight), chunksPerWindow))
-	chunkBytes := min(min(r.transferWindow.size, r.proposalWindow.size)/chunksPerWindow, table.lane.window.size/laneChunkCount)
+	chunkBytes := min(min(r.transferWindow.size, chosen.size)/chunksPerWindow, table.lane.window.size/laneChunkCount)
 	reserved := &chunk{table: table}
-	reserved.ProposerSite = r.env.Node.Site
+	reserved.ProposerSite, reserved.IsCatchUp = r.env.Node.Site, chosen == &r.catchUpWindow
+	reserved.NeedsDonor = r.isBehind && !reserved.IsCatchUp
 	reserved.Table, reserved.Layout, reserved.Exported = table.definition.Name, table.layout, table.exported
 	reserved.Range, reserved.ExpectedBytes = table.chooseRange(min(max(chunkBytes, getMinChunkSize(settings)), int64(settings.ChunkSize)))
 	table.claimed.AddRange(reserved.Range)
@@ -223,6 +245,12 @@ func (r *round) startClaim(proposals []*chunk) {
 			}
 			if r.roundTrip == 0 || duration < r.roundTrip {
 				r.roundTrip = duration
+			}
+			if result.IsBehind && !r.isBehind {
+				r.catchUpWindow.setSize(max(r.catchUpWindow.size, r.proposalWindow.size))
+			}
+			if len(proposals) > 0 {
+				r.isBehind = result.IsBehind
 			}
 			for _, next := range result.Offers {
 				r.acceptOffer(next)
@@ -323,7 +351,13 @@ func (r *round) startTransfer(next *chunk) {
 		ctx, worker := stage.StartWorker(ctx, stage.Transfer)
 		defer worker.Stop()
 		worker.Set(stage.WaitNetwork)
-		err := r.relay.readChunk(ctx, next.offer, read, r.newReceiver(ctx, &next.response))
+		receive := r.newReceiver(ctx, &next.response)
+		err := r.relay.readChunk(ctx, next.offer, read, func(message []byte) error {
+			if next.headerTime.IsZero() {
+				next.headerTime = time.Now()
+			}
+			return receive(message)
+		})
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
@@ -342,18 +376,22 @@ func (r *round) recordTransfer(received *chunk, endTime time.Time, err error) {
 		}
 		return
 	}
-	// A smaller window would not shorten that wait. It counts as a round trip does: the window must also cover it.
-	received.startTime = received.startTime.Add(received.response.header.WaitDuration)
-	latency := endTime.Sub(received.startTime)
-	r.transferWindow.recordLatency(received.ExpectedBytes, latency, 2*r.getTargetLatency())
-	if received.ProposerSite == r.env.Node.Site {
-		r.proposalWindow.recordLatency(received.ExpectedBytes, latency, r.getTargetLatency())
-	}
+	targetLatency := r.getTargetLatency()
 	if r.isDirect(received) {
-		policy.directDuration, policy.directBytes = latency, received.ExpectedBytes
+		policy.directDuration, policy.directBytes = endTime.Sub(received.startTime), received.ExpectedBytes
+		r.proposalWindow.recordLatency(received.ExpectedBytes, policy.directDuration, targetLatency)
 	} else {
 		policy.recordSuccess(received.RelaySite)
+		if received.ProposerSite == r.env.Node.Site {
+			// A smaller window would not shorten the wait for the other site's applier.
+			preparation := received.headerTime.Sub(received.startTime) - received.response.header.WaitDuration
+			r.catchUpWindow.recordLatency(received.ExpectedBytes, max(preparation, 0), catchUpLatencyFactor*targetLatency)
+			r.isCatchUpSlow = 2*preparation > catchUpLatencyFactor*targetLatency
+		}
+		// The time before the header is another site's, and must not shrink the windows of this one's link and loaders.
+		received.startTime = received.headerTime
 	}
+	r.transferWindow.recordLatency(received.ExpectedBytes, endTime.Sub(received.startTime), 2*targetLatency)
 }
 
 func (r *round) completeTransfer(received *chunk, endTime time.Time, err error) error {
