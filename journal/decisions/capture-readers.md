@@ -144,6 +144,14 @@ The call runs on the replication connection, as a binary `COPY`, so that the sam
 slot would have started beyond its last commit. It now peeks, and waits for a successor or for the decoder. A stretch that would read more than 512 MiB, as with
 sparse records and long transactions, stays a walsender for the reasons above, so the figures for a downtime are unchanged.
 
-Positioning now limits WAL that is mostly full-page images. For 64 MiB of it, the first advance took 45 to 86 ms, the second 11 to 27 ms and decoding 120 to 160 ms, so the chain
-reads such WAL at most twice as fast as one call. A status update on a short-lived walsender could set `confirmed_flush_lsn` and save the second advance, but its connection would
-cost half of that, so we did not build it.
+## Positioning a copy in one pass
+
+With SQL calls the idle machine's log still had only 1.4 million transactions after 7 s. The planner's own timestamps showed why: it spent the whole drain in the two serial advances
+of each copy. We had first dismissed the second one from a single measurement on full-page images, where it took a third of the first.
+
+The first advance only sets `confirmed_flush_lsn`, without which the second cannot move `restart_lsn` by more than one record. A walsender's status update sets it without reading WAL.
+Twenty steps of 64 MiB took 2.3, 3.4 and 2.4 s with that, against 3.6, 4.5 and 4.9 s, and ended at the same `restart_lsn`; the extra session took 15 to 19 ms of each step. It is not used with
+`*` in `synchronous_standby_names`, where the update could count as a standby's. Stretches also stop growing at 64 MiB, because a call delivers nothing before its end.
+On four saturated cores a whole backlog took 6.7 to 7.0 s against 6.5 to 8.3, which shows no gain, so the effect on an idle machine is an inference from the positioning alone.
+
+In a backlog of only large transactions, a copy that started within the first 96 MiB of one took over at its commit and decoded it again. The head now drops such readers when it passes their start.

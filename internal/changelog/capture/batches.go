@@ -39,7 +39,7 @@ func (c *chain) openBatchReader(ctx context.Context, tail *reader, lsn change.LS
 	if err != nil {
 		return nil, err
 	}
-	copied, err := c.copySlot(ctx, session, tail)
+	copied, err := c.copySlot(ctx, session, tail.slot)
 	if err == nil {
 		err = copied.advanceTo(ctx, lsn)
 	}

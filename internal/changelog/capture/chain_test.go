@@ -15,6 +15,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // handoverCounts counts the readers that the decoder moved to, by kind.
@@ -261,7 +262,7 @@ func TestStretchSizeFollowsTheBacklogAndTheCostOfAReader(t *testing.T) {
 	t.Parallel()
 	const mebibyte = 1 << 20
 	for _, testCase := range []struct{ backlog, reread, divided, expected uint64 }{
-		{10_000, 1, 0, 32}, {10_000, 1, 840, 70}, {10_000, 1, 3000, 128}, {300, 1, 3000, 50},
+		{10_000, 1, 0, 32}, {10_000, 1, 600, 50}, {10_000, 1, 3000, 64}, {300, 1, 3000, 50},
 		{10_000, 100, 0, 200}, {600, 100, 0, 100}, {60, 100, 0, 50}, {100_000, 6000, 0, maxRereadDistance / mebibyte},
 	} {
 		require.Equal(t, testCase.expected*mebibyte,
@@ -314,7 +315,7 @@ func TestStretchIsOneCallThatAWalSenderContinues(t *testing.T) {
 	require.NoError(t, err)
 	session, err := c.openReplicationSession(ctx)
 	require.NoError(t, err)
-	copied, err := c.copySlot(ctx, session, first)
+	copied, err := c.copySlot(ctx, session, first.slot)
 	require.NoError(t, err)
 	stretch, err := c.startStretchReader(ctx, copied, copied.lsn+1)
 	require.NoError(t, err)
@@ -363,7 +364,7 @@ func TestReaderInsideALargeTransactionDoesNotTakeOver(t *testing.T) {
 	c.readers = []*reader{head}
 	session, err := c.openReplicationSession(ctx)
 	require.NoError(t, err)
-	copied, err := c.copySlot(ctx, session, head)
+	copied, err := c.copySlot(ctx, session, head.slot)
 	require.NoError(t, err)
 	require.NoError(t, copied.advanceTo(ctx, copied.lsn+100<<10))
 	inner, err := c.startStretchReader(ctx, copied, copied.lsn+1)
@@ -380,4 +381,38 @@ func TestReaderInsideALargeTransactionDoesNotTakeOver(t *testing.T) {
 	messages.handleStart()
 	require.ErrorIs(t, c.decodeStretch(ctx, head, messages), errBacklogRead)
 	require.Len(t, c.readers, 1)
+}
+
+func TestConfirmedCopyNeedsOneAdvanceUnlessItCouldCountAsAStandby(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	writeBacklog(t, source.DSN(), 1000)
+	stream := NewStream(source.getOptions(t, source.start))
+	c := &chain{Stream: stream, server: inspector{database: stream.options.Database}}
+	defer c.close()
+	require.NoError(t, c.server.identifyServer(t.Context(), pgtest.Connect(t, source.DSN())))
+	endLSN := source.start.CommitLSN + 800<<10
+	var restartLSNs []change.LSN
+	for _, shouldConfirm := range []bool{false, true} {
+		copied, err := c.openCopy(t.Context(), testSlot)
+		require.NoError(t, err)
+		if shouldConfirm {
+			require.NoError(t, c.confirmCopy(t.Context(), copied, endLSN))
+			require.Equal(t, endLSN, copied.lsn)
+		}
+		require.NoError(t, copied.advanceTo(t.Context(), endLSN))
+		require.Less(t, copied.getRereadDistance(), uint64(200<<10))
+		restartLSNs = append(restartLSNs, copied.restartLSN)
+		postgres.Close(copied.session)
+	}
+	require.Equal(t, restartLSNs[0], restartLSNs[1])
+
+	mayConfirmCopy := func() bool {
+		current, err := c.server.readSample(t.Context(), testSlot)
+		return err == nil && current.mayConfirmCopy()
+	}
+	require.True(t, mayConfirmCopy())
+	pgtest.Exec(t, source.DSN(), "ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (standby, *)'")
+	pgtest.Exec(t, source.DSN(), "SELECT pg_reload_conf()")
+	require.Eventually(t, func() bool { return !mayConfirmCopy() }, testTimeout, 10*time.Millisecond)
 }

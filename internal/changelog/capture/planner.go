@@ -22,8 +22,9 @@ const (
 	// A stretch is at most the divided part of a backlog over growthDivisor. While stretches grow, the decoder waits for
 	// one reader for that fraction of the WAL.
 	growthDivisor = 12
-	// maxGrowthFactor times the smallest stretch makes the cost of a new connection negligible.
-	maxGrowthFactor = 4
+	// maxGrowthFactor times the smallest stretch makes the cost of a new connection small. A longer one delays its
+	// first output, which follows its whole SQL call.
+	maxGrowthFactor = 2
 	// maxBatchTransactionAge is the age of an open transaction at which SQL batches cost as much as a walsender.
 	maxBatchTransactionAge = 1500 * time.Millisecond
 	// maxExpediteRate is the rate of calls of Stream.Expedite, per second, at which they do.
@@ -165,20 +166,12 @@ func (p *planner) appendStretch(ctx context.Context, tail *reader, current serve
 	if size > backlogSize || tailDistance > maxRereadDistance || current.restartLSN <= p.pinnedLSN {
 		return false
 	}
-	session, err := p.openReplicationSession(ctx)
+	copied, err := p.openCopy(ctx, tail.slot)
 	if err != nil {
 		return p.recordFailure(err)
 	}
-	_, err = session.Exec(ctx, prepareCopySessionSQL)
-	var copied *slotCopy
-	if err == nil {
-		copied, err = p.copySlot(ctx, session, tail)
-	}
-	if err == nil {
-		err = p.findStretchEnd(ctx, copied, frontLSN, size, current)
-	}
-	if err != nil {
-		postgres.Close(session)
+	if err := p.findStretchEnd(ctx, copied, frontLSN, size, current); err != nil {
+		postgres.Close(copied.session)
 		return p.recordFailure(err)
 	}
 	size = p.tuning.chooseStretchSize(uint64(current.flushedLSN-min(copied.lsn, current.flushedLSN)), p.rereadDistance, dividedSize+size)
@@ -196,7 +189,13 @@ func (p *planner) findStretchEnd(
 	ctx context.Context, copied *slotCopy, frontLSN change.LSN, size uint64, current serverSample,
 ) error {
 	for {
-		if err := copied.advanceTo(ctx, min(frontLSN+change.LSN(size), current.flushedLSN)); err != nil {
+		endLSN := min(frontLSN+change.LSN(size), current.flushedLSN)
+		if current.mayConfirmCopy() && endLSN > copied.lsn {
+			if err := p.confirmCopy(ctx, copied, endLSN); err != nil {
+				return err
+			}
+		}
+		if err := copied.advanceTo(ctx, endLSN); err != nil {
 			return err
 		}
 		p.rereadDistance, size = copied.getRereadDistance(), uint64(copied.lsn-frontLSN)

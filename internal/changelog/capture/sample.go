@@ -31,7 +31,7 @@ const sampleSQL = `
 		CASE WHEN current_setting('synchronized_standby_slots', true) <> '' AND current_setting('synchronous_standby_names') = ''
 			THEN 0 ELSE ` + freeSlotCountSQL + ` END,
 		current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_get_wal_senders()),
-		has_parameter_privilege('log_min_messages', 'SET')
+		has_parameter_privilege('log_min_messages', 'SET'), strpos(current_setting('synchronous_standby_names'), '*') > 0
 	FROM pg_current_snapshot() AS snapshot WHERE pg_postmaster_start_time() = $1`
 
 // serverSample is the state of the server at one time.
@@ -44,8 +44,15 @@ type serverSample struct {
 	oldestXID, nextXID             uint64
 	freeSlotCount, freeSenderCount int
 	maySilenceLog                  bool
+	// hasWildcardStandby is set if any walsender can count as a synchronous standby.
+	hasWildcardStandby bool
 	// expediteCount is that of the Stream.
 	expediteCount int64
+}
+
+// mayConfirmCopy requires a second free slot and walsender. A confirmation must not release a commit that waits for a standby.
+func (s serverSample) mayConfirmCopy() bool {
+	return min(s.freeSlotCount, s.freeSenderCount) > reservedSlotCount+1 && !s.hasWildcardStandby
 }
 
 func (i *inspector) readSample(ctx context.Context, slot string) (sample serverSample, err error) {
@@ -53,7 +60,8 @@ func (i *inspector) readSample(ctx context.Context, slot string) (sample serverS
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
 	err = i.queryRow(ctx, sampleSQL, slot, (*uint64)(&sample.flushedLSN), (*uint64)(&sample.restartLSN),
-		&sample.oldestXID, &sample.nextXID, &sample.freeSlotCount, &sample.freeSenderCount, &sample.maySilenceLog)
+		&sample.oldestXID, &sample.nextXID, &sample.freeSlotCount, &sample.freeSenderCount, &sample.maySilenceLog,
+		&sample.hasWildcardStandby)
 	sample.time = time.Now()
 	return sample, err
 }

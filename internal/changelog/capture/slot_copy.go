@@ -42,27 +42,79 @@ type slotCopy struct {
 // getRereadDistance returns the bytes of WAL that a reader of the copy must decode before its first transaction.
 func (c *slotCopy) getRereadDistance() uint64 { return uint64(c.lsn - c.restartLSN) }
 
-// copySlot copies the slot of source, which may be in use.
-func (c *chain) copySlot(ctx context.Context, session *pgx.Conn, source *reader) (*slotCopy, error) {
+// copySlot copies sourceSlot, which may be in use.
+func (c *chain) copySlot(ctx context.Context, session *pgx.Conn, sourceSlot string) (*slotCopy, error) {
 	copied := &slotCopy{session: session}
 	copied.name = fmt.Sprintf("%s_%d", c.options.Slot, session.PgConn().PID())
 	err := session.QueryRow(ctx, `
 		SELECT lsn - '0/0' FROM pg_copy_logical_replication_slot($2::text, $3::text, true) WHERE pg_postmaster_start_time() = $1`,
-		c.server.startTime, source.slot, copied.name).Scan((*uint64)(&copied.lsn))
+		c.server.startTime, sourceSlot, copied.name).Scan((*uint64)(&copied.lsn))
 	return copied, err
 }
 
 // advanceTo moves the copy to lsn, unless it is further already. That is several times as fast as decoding.
 func (c *slotCopy) advanceTo(ctx context.Context, lsn change.LSN) error {
+	// A call moves restart_lsn to the last restart point that was confirmed before it, and by only one beyond.
+	callCount := 2
+	if c.lsn >= lsn {
+		callCount = 1
+	}
 	c.lsn = max(c.lsn, lsn)
-	// The first call moves restart_lsn by only one restart point, and the second to the last one that it can use.
-	for range 2 {
+	for range callCount {
 		_, err := c.session.Exec(ctx, "SELECT pg_replication_slot_advance($1::text, $2::text::pg_lsn)", c.name, c.lsn.String())
 		if err != nil {
 			return err
 		}
 	}
 	return c.readLocation(ctx)
+}
+
+// confirmCopy saves the first call of advanceTo. Only a walsender confirms a slot without reading the WAL, and a session can
+// be a logical walsender only once, so another session does that with a copy, which then replaces copied.
+func (c *chain) confirmCopy(ctx context.Context, copied *slotCopy, lsn change.LSN) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	confirmed, err := c.openCopy(ctx, copied.name)
+	if err != nil {
+		return err
+	}
+	w := c.newWalSender(confirmed.session, confirmed.name)
+	defer w.close()
+	if err := w.startReplication(ctx, lsn, copyWalSender); err != nil {
+		return err
+	}
+	if _, err := w.socket.Write(appendStatusUpdate(nil, uint64(lsn), uint64(lsn), false)); err != nil {
+		return err
+	}
+	for confirmed.session = copied.session; confirmed.lsn < lsn && err == nil; {
+		err = confirmed.readLocation(ctx)
+	}
+	if err == nil {
+		_, err = copied.session.Exec(ctx, "SELECT pg_drop_replication_slot($1::text)", copied.name)
+	}
+	if err != nil {
+		return err
+	}
+	replacement, err := c.copySlot(ctx, copied.session, confirmed.name)
+	*copied = *replacement
+	return err
+}
+
+// openCopy copies sourceSlot in a new replication session.
+func (c *chain) openCopy(ctx context.Context, sourceSlot string) (*slotCopy, error) {
+	session, err := c.openReplicationSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var copied *slotCopy
+	if _, err = session.Exec(ctx, prepareCopySessionSQL); err == nil {
+		copied, err = c.copySlot(ctx, session, sourceSlot)
+	}
+	if err != nil {
+		postgres.Close(session)
+		return nil, err
+	}
+	return copied, nil
 }
 
 func (c *slotCopy) readLocation(ctx context.Context) error {
