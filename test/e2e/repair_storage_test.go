@@ -159,7 +159,8 @@ func TestDamageThatStoppedTheApplierNeverMatches(t *testing.T) {
 
 func TestRepairOfKeysThatDamageMadeInvalidOrDuplicate(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartVerified(t, harness.Options{InitSQL: `
+	// The pass that follows the server's restart could otherwise lead to a repair before the scrub command starts.
+	cluster := harness.StartVerified(t, harness.Options{Settings: []string{"repair.mode=manual"}, InitSQL: `
 		CREATE TABLE port (name text PRIMARY KEY, berth_count int);
 		INSERT INTO port SELECT format('port-%s.', n), n FROM generate_series(1, 9) AS n`})
 	for _, site := range []string{"cloud-b", "onprem"} {
