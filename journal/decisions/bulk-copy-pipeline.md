@@ -89,21 +89,15 @@ moment. A large one's is concurrent, under a temporary name, and is cancelled if
 follows the loaders while pages are cached, and again after the builds, whose snapshots keep it from freezing. `ANALYZE` follows the load.
 A cutover is blocked while the unfrozen bytes, at the measured vacuum rate, would outlast the transaction IDs at the source's rate.
 
-### Digests (not built)
+### Digests
 
-- **Source.** The scrub's chunk is a page range in a snapshot, as the copy's is. So the donor reads text rows with their keys once, gives
-  them to the digest index as a scrub chunk, and encodes them for the target. A reader that missed a row would leave it out of both, so an
-  independent pass over the key index, without TOAST, must find each key in the digest index before the table counts as scrubbed.
-- **Target.** The hasher's slot exists from the first exact table on, and a table joins its publication only when it is exact, so loaded rows are not
-  hashed from WAL. The scrub then reads the table back while others load. For one huge table, ranges are read back behind the loaders, with the
-  applier's changes published and the loaders' transactions skipped by origin. A read-back from cache proves the load and not the storage; the report
-  says which, and the next pass reads storage.
+[Hashing beside the initial copy](hashing-beside-the-copy.md) has the design that was built.
 
 ### Tables without a key
 
 The donor keeps the exported snapshot under a lease, so a link break repeats only the chunks in flight. Changes to a multiset commute, so the
-applier inserts at once and records the deletes until the load ends. Still to build: with the snapshot's name in `lagproof.copy_chunk`, the load
-can outlast a round and a restart of the target, and DDL on other tables need not wait for it.
+applier inserts at once and records the deletes until the load ends. After a restart it
+[continues in another snapshot](copy-across-ddl-and-lost-snapshots.md).
 
 ### Many tables
 

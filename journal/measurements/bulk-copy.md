@@ -42,14 +42,12 @@ an undisturbed host, so the ratio of 2.47 is unchanged by those fixes.
 
 ## What stands in the way
 
+[Hashing beside the copy](../decisions/hashing-beside-the-copy.md) and [DDL and lost snapshots](../decisions/copy-across-ddl-and-lost-snapshots.md) were built later.
+
 | Left | Obstacle and next step |
 |---|---|
-| Hashing beside the load | The scrub needs the hasher's slot, whose walsender would decode every loaded row. Loading tables must leave the target's publications, which the replay of DDL uses to recognize a migrated table; on PostgreSQL 16 and later an origin can skip them earlier. Until then the read-back of 40 TB follows the load, which alone exceeds the goal. |
-| One read of the source | The donor must produce the scrub's text form. Not begun. |
 | A slow link into the relay | With that link at 1 MB/s, the others had 981 of 2,100 rows after 20 s. A bypass is easy. The return is not: one chunk of a large window would hold the applier for half a minute, and a false bypass triples the source's traffic. |
 | A slow region reads from a faster one | It reads its skipped chunks from the source. |
-| A table without a key after a restart | The snapshot ends with the donor's process, and the target does not store its name. |
-| DDL on a loading table | A rename, `DETACH PARTITION` or a change of a constraint still builds the deferred indexes of its tree while the log waits. |
 | Conflicts | A chunk with one stored key goes through a staging table, which writes it twice. Probing the keys first would write it once. Not measured. |
 | The log | Each target fetches it separately during the copy. |
 | Warming the target, shards that finish together, a physical seed | Not begun. |
