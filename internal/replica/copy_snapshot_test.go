@@ -59,9 +59,10 @@ func TestPageRangesOfAKeylessTableLeaveTheSourceOnce(t *testing.T) {
 	require.InEpsilon(t, incompressibleByteCount, cluster.source.readCounter(t, "lagproof_copy_sent_bytes_total"), 0.1)
 }
 
+// The load takes 16 s at this rate, so that it outlasts the wait for the applier on a busy machine too.
 func TestLogIsAppliedWhileAKeylessTableLoads(t *testing.T) {
 	t.Parallel()
-	cluster := newTestCluster(t, 1, randomSchemaSQL+"; INSERT INTO event SELECT n % 20 FROM generate_series(1, 60000) AS n")
+	cluster := newTestCluster(t, 1, randomSchemaSQL+"; INSERT INTO event SELECT n % 20 FROM generate_series(1, 240000) AS n")
 	target := cluster.targets[0]
 	cluster.useShortRounds()
 	stopWrites := cluster.startWrites(cluster.newRandomWriter(3))
@@ -72,7 +73,7 @@ func TestLogIsAppliedWhileAKeylessTableLoads(t *testing.T) {
 	pgtest.Exec(t, cluster.source.DSN(), `DELETE FROM event WHERE ctid = ANY (ARRAY(SELECT ctid FROM event ORDER BY ctid DESC LIMIT 9000));
 		UPDATE event SET kind = 99 WHERE kind = 7`)
 	cluster.waitUntilApplied(t)
-	require.True(t, pgtest.QueryValue[bool](t, target.DSN(), "SELECT count(*) < 50000 AND max(kind) = 99 FROM event"))
+	require.True(t, pgtest.QueryValue[bool](t, target.DSN(), "SELECT count(*) < 230000 AND max(kind) = 99 FROM event"))
 	cluster.setCopyRate(0)
 	target.waitForState(t, control.StateStreaming)
 	stopWrites()
