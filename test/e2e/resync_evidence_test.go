@@ -141,7 +141,7 @@ func TestResyncAcceptsOnlyWhatAWriteInTheGapExplains(t *testing.T) {
 
 	expectedMismatches := map[string]int{"onprem public.invoice different": 1}
 	runWithoutLogStores(cluster, func() {
-		execute("DELETE FROM invoice WHERE id = 800; UPDATE invoice SET is_paid = true WHERE id = 801")
+		execute("DELETE FROM invoice WHERE id = 800; UPDATE invoice SET is_paid = true WHERE id = 801; INSERT INTO event VALUES (0)")
 		expectedDigest = pgtest.QueryValue[string](t, cluster.GetDSN(0, "onprem"), gapDigestSQL)
 		filedamage.FindHeap(t, cluster, "onprem", "invoice").ModifyContentWithoutAgent(func(content []byte) {
 			filedamage.FindText(t, content, "note-500.")[0] ^= 1
@@ -157,6 +157,9 @@ func TestResyncAcceptsOnlyWhatAWriteInTheGapExplains(t *testing.T) {
 	cluster.MustRun("repair", "--from", "cloud-b", "--timeout", "1m")
 	requireGapDigest(t, cluster, expectedDigest)
 	waitForMismatches(t, cluster, "repaired", expectedMismatches)
+	// The standby still had the lost pages, and has replayed the repair too.
+	cluster.MustRun("scrub", "--site", "onprem")
+	require.Equal(t, expectedDigest, pgtest.QueryValue[string](t, getStandbyDSN(cluster, "onprem"), gapDigestSQL))
 }
 
 // A deleted row and a lost one look the same if the WAL does not name the key, or if the digest index is lost.

@@ -14,7 +14,7 @@ import (
 //
 //   - The gap's WAL has the write: the stored row is among Gap.Writers, the WAL names the absent key, or the table has
 //     exactly as many rows as the inserts and deletes leave. The index follows storage.
-//   - The gap provably did not write the row. The difference is damage.
+//   - The stored row is not among Gap.Writers, so the gap provably did not write it. The difference is damage.
 //   - Neither is known. The index follows storage, and sets TableState.UnprovenPosition.
 
 // pageSize is the usual size of a heap page. It only paces a gap pass.
@@ -31,8 +31,6 @@ type Gap struct {
 	Writers *walscan.Writers `json:"possible_writers,omitempty"`
 	// HasEveryWrite is true if the WAL of each write of the table was read.
 	HasEveryWrite bool `json:"has_every_write,omitempty"`
-	// HasUnnamedRemovals is true if the index may have a row that the application has removed.
-	HasUnnamedRemovals bool `json:"has_unnamed_removals,omitempty"`
 	// NextXID follows the transactions of the gap.
 	NextXID uint32 `json:"next_xid,omitempty"`
 	// ExpectedRowCount is the number of rows that the WAL leaves at the cursor, if HasEveryWrite.
@@ -92,7 +90,7 @@ func (x *Index) skipTableGap(t *table, evidence GapEvidence) error {
 		}
 		t.openGap(oldestXID, &writers)
 		t.Gap.NextXID, t.Gap.ExpectedRowCount = uint32(evidence.NextXID), t.Gap.ExpectedRowCount+writes.NetRowCount
-		t.Gap.HasEveryWrite, t.Gap.HasUnnamedRemovals = t.Gap.HasEveryWrite && hasEveryWrite, t.Gap.HasUnnamedRemovals || hasUnnamedRemovals
+		t.Gap.HasEveryWrite = t.Gap.HasEveryWrite && hasEveryWrite
 	}
 	if needsPass {
 		t.beginPass()
@@ -145,32 +143,22 @@ func (g *Gap) amendKeylessWrite(write *keylessWrite) {
 		write.next.count = previous.count + write.increment
 	} else if write.increment < 0 {
 		// Until the gap pass merges its counts, the deleted row may be one that the gap inserted.
-		write.next.count, g.HasUnnamedRemovals = previous.count, true
+		write.next.count = previous.count
 	}
 }
 
-// chooseAbsentOrigin returns the origin of the rows that the ended gap pass has not found. OriginBuild stands for unproven.
-func (s *TableState) chooseAbsentOrigin() Origin {
-	switch gap := s.Gap; {
-	case !gap.HasEveryWrite:
-		return OriginBuild
-	case !gap.HasAbsentRows || gap.ExpectedRowCount == s.Root.Count && gap.CorrectionCount == s.CorrectionCount:
-		// A row that damage has added would conceal one that it has removed.
-		return OriginWAL
-	case gap.HasUnnamedRemovals:
-		return OriginBuild
-	default:
-		return OriginUnexplained
-	}
-}
-
-// CloseGap follows the gap pass of a table. It returns the number of absent rows that the gap provably did not delete.
-func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
+// CloseGap follows the gap pass of a table. The rows that it has not found are deleted ones: provably if the WAL accounts for
+// the number of rows.
+func (x *Index) CloseGap(id TableID) error {
 	passed, err := x.GetTable(id)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	gap, origin := passed.Gap, passed.chooseAbsentOrigin()
+	// A row that damage has added would conceal one that it has removed.
+	gap, origin := passed.Gap, OriginBuild
+	if gap.HasEveryWrite && (!gap.HasAbsentRows || gap.ExpectedRowCount == passed.Root.Count && gap.CorrectionCount == passed.CorrectionCount) {
+		origin = OriginWAL
+	}
 	if origin == OriginBuild {
 		err = x.updateTable(id, func(t *table) error {
 			t.UnprovenPosition = max(t.UnprovenPosition, x.state.Cursor.Position)
@@ -182,9 +170,6 @@ func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
 		if next.origin == originAbsentAfterGap {
 			next.origin = origin
 		}
-		if next.origin == OriginUnexplained {
-			unexplainedCount++
-		}
 		return next
 	}
 	if gap.HasAbsentRows && err == nil {
@@ -194,9 +179,9 @@ func (x *Index) CloseGap(id TableID) (unexplainedCount int64, err error) {
 		})
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return unexplainedCount, x.updateTable(id, func(t *table) error {
+	return x.updateTable(id, func(t *table) error {
 		// The gap pass is no scrub, so it does not postpone the next one.
 		t.Gap, t.Pass.StartedAt, t.Pass.SizeBytes = Gap{}, t.ScrubbedAt, gap.SizeBytes
 		return nil

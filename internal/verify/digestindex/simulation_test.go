@@ -166,8 +166,11 @@ func (s *simulation) endPass(table Table) error {
 	if err != nil || !hasEnded || !table.Gap.IsOpen() {
 		return err
 	}
-	unexplainedCount, err := s.index.CloseGap(table.ID)
-	require.Zero(s, unexplainedCount)
+	if err = s.index.CloseGap(table.ID); table.Gap.HasEveryWrite {
+		require.Equal(s, table.UnprovenPosition, s.getTable(s.tables[slices.IndexFunc(s.tables, func(listed testTable) bool {
+			return listed.Catalog.OID == table.Catalog.OID
+		})]).UnprovenPosition)
+	}
 	return err
 }
 

@@ -33,12 +33,7 @@ func (s *tableScrubber) runGapPass(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	unexplainedCount, err := s.index.CloseGap(s.table.ID)
-	if unexplainedCount > 0 {
-		s.service.env.Logger.Error("rows are absent after a gap in the feed, whose WAL has no deletion of them",
-			"table", s.table.Catalog.Name.String(), "row_count", unexplainedCount)
-	}
-	return err
+	return s.index.CloseGap(s.table.ID)
 }
 
 // readAroundGap calls read, which adds the rows of a reader to chunk. In a gap pass it does so separately for the rows
