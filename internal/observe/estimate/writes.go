@@ -46,7 +46,7 @@ type WriteSample struct {
 
 // measureWrites leaves nothing but WAL on the target.
 func (s sampler) measureWrites(ctx context.Context, source ChangeSample) (sample WriteSample, err error) {
-	conns, closeConnections, err := s.openConnections(ctx, s.env.Config.Apply.Connections)
+	conns, closeConnections, err := s.openConnections(ctx, s.env.Config.Apply.GetRequiredConnections())
 	defer closeConnections()
 	if err != nil {
 		return sample, err
