@@ -21,5 +21,5 @@ type Repair struct {
 }
 
 func newDefaultRepair() Repair {
-	return Repair{Mode: RepairModeAuto, Rate: 32 << 20, MaxConcurrency: 8, MaxRewriteSize: 1 << 30}
+	return Repair{Mode: RepairModeAuto, MaxConcurrency: 8, MaxRewriteSize: 1 << 30}
 }

@@ -21,18 +21,29 @@ import (
 )
 
 const (
-	// maxBatchBytes is the size from which a batch takes no further rows.
-	maxBatchBytes = 8 << 20
-	// maxKeylessBatchBytes is larger, because each batch of a table without a key scans it.
+	// maxKeylessBatchBytes exceeds each readLimits.batchBytes, because each batch of a table without a key scans it.
 	maxKeylessBatchBytes = 64 << 20
 	// firstReadKeys is the number of rows that are read before their size is known.
 	firstReadKeys = 1
-	// A statement reads at most maxReadKeys, and readInterval passes before the next. A longer burst on one
-	// processor of the donor delays commits (journal/decisions/repair-at-a-marker.md).
-	maxReadKeys  = 128
-	readInterval = time.Millisecond
-	// maxUrgentReadKeys applies instead, without an interval, in a resync or a range copy, or while an applier waits.
-	maxUrgentReadKeys = 2048
+)
+
+// readLimits shapes the read of one batch.
+type readLimits struct {
+	// batchBytes is the size from which the batch takes no further rows.
+	batchBytes int
+	// A statement reads at most keyCount rows, and interval passes before the next.
+	keyCount int
+	interval time.Duration
+}
+
+var (
+	// A longer burst than that of backgroundReads on one processor of the donor delays commits
+	// (journal/decisions/repair-at-a-marker.md).
+	backgroundReads = readLimits{batchBytes: 8 << 20, keyCount: 128, interval: time.Millisecond}
+	// urgentReads apply while a copy serves no reads or its applier waits.
+	urgentReads = readLimits{batchBytes: 8 << 20, keyCount: 2048}
+	// rangeReads fill a link of 80 ms at about 300 MB/s, because each batch in flight takes three round trips and its write.
+	rangeReads = readLimits{batchBytes: 32 << 20, keyCount: 2048}
 )
 
 // lockMode is the locking clause of a read. A row that is locked in the transaction of the marker cannot
@@ -47,25 +58,25 @@ const (
 	lockAll lockMode = "FOR SHARE OF stored"
 )
 
-// readBatch reads the rows of the first keys of parts, up to about maxBatchBytes, and returns that prefix.
-func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, isUrgent bool) (batch, error) {
+// readBatch reads the rows of the first keys of parts, up to about limits.batchBytes, and returns that prefix.
+func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, limits readLimits) (batch, error) {
 	byteCount := 0
 	err := parts.visitTables(ctx, conn, func(part *tableBatch, table *catalog.Table) error {
 		part.ColumnNames = getColumnNames(table)
-		if len(table.KeyColumns) == 0 && byteCount < maxBatchBytes {
+		if len(table.KeyColumns) == 0 && byteCount < limits.batchBytes {
 			itemCount := len(part.Items)
 			err := s.readKeylessRows(ctx, part)
 			if byteCount += countItemBytes(part.Items); len(part.Items) < itemCount {
-				byteCount = maxBatchBytes
+				byteCount = limits.batchBytes
 			}
 			return err
 		}
 		return runWithLockedTable(ctx, conn, table, func(transaction pgx.Tx, table *catalog.Table) (err error) {
-			byteCount, err = readKeyedRows(ctx, transaction, table, part, byteCount, isUrgent)
+			byteCount, err = readKeyedRows(ctx, transaction, table, part, byteCount, limits)
 			return err
 		})
 	})
-	if byteCount >= maxBatchBytes {
+	if byteCount >= limits.batchBytes {
 		hasRows := func(read item) bool { return len(read.Rows) > 0 }
 		for !slices.ContainsFunc(parts[len(parts)-1].Items, hasRows) && len(parts) > 1 {
 			parts = parts[:len(parts)-1]
@@ -74,27 +85,24 @@ func (s *Service) readBatch(ctx context.Context, conn *pgx.Conn, parts batch, is
 	return parts, err
 }
 
-// readKeyedRows reads the first items of part until byteCount has grown to about maxBatchBytes, shortens part to them,
+// readKeyedRows reads the first items of part until byteCount has grown to about limits.batchBytes, shortens part to them,
 // and returns the new byteCount.
 func readKeyedRows(
-	ctx context.Context, transaction pgx.Tx, table *catalog.Table, part *tableBatch, byteCount int, isUrgent bool,
+	ctx context.Context, transaction pgx.Tx, table *catalog.Table, part *tableBatch, byteCount int, limits readLimits,
 ) (int, error) {
 	readCount := 0
-	for keyCount := firstReadKeys; readCount < len(part.Items) && byteCount < maxBatchBytes; {
+	for keyCount := firstReadKeys; readCount < len(part.Items) && byteCount < limits.batchBytes; {
 		items := part.Items[readCount:min(readCount+keyCount, len(part.Items))]
-		itemCount, err := readValidKeys(ctx, transaction, table, items)
+		itemCount, err := readValidKeys(ctx, transaction, table, items, limits)
 		if err != nil {
 			return byteCount, err
 		} else if itemCount < len(items) {
-			readCount, byteCount = readCount+itemCount, maxBatchBytes
+			readCount, byteCount = readCount+itemCount, limits.batchBytes
 			break
 		}
 		readCount, byteCount = readCount+len(items), byteCount+countItemBytes(items)
-		keyCount = min(maxUrgentReadKeys, 4*keyCount, 1+keyCount*(maxBatchBytes-byteCount)/countItemBytes(items))
-		if !isUrgent {
-			keyCount = min(keyCount, maxReadKeys)
-			time.Sleep(readInterval)
-		}
+		keyCount = min(limits.keyCount, 4*keyCount, 1+keyCount*(limits.batchBytes-byteCount)/countItemBytes(items))
+		time.Sleep(limits.interval)
 	}
 	part.Items = part.Items[:readCount]
 	return byteCount, nil
@@ -102,9 +110,11 @@ func readKeyedRows(
 
 // readValidKeys is readRows without locks. It takes a key that is no valid value, which damage of another
 // copy can produce, for an absent row.
-func readValidKeys(ctx context.Context, transaction pgx.Tx, table *catalog.Table, items []item) (itemCount int, err error) {
+func readValidKeys(
+	ctx context.Context, transaction pgx.Tx, table *catalog.Table, items []item, limits readLimits,
+) (itemCount int, err error) {
 	err = pgx.BeginFunc(ctx, transaction, func(pgx.Tx) (err error) {
-		itemCount, err = readRows(ctx, transaction.Conn(), table, items, lockNone)
+		itemCount, err = readRows(ctx, transaction.Conn(), table, items, lockNone, limits.batchBytes)
 		return err
 	})
 	if !isInvalidValue(err) {
@@ -114,10 +124,10 @@ func readValidKeys(ctx context.Context, transaction pgx.Tx, table *catalog.Table
 	if half == 0 {
 		return len(items), nil
 	}
-	if itemCount, err := readValidKeys(ctx, transaction, table, items[:half]); err != nil || itemCount < half {
+	if itemCount, err := readValidKeys(ctx, transaction, table, items[:half], limits); err != nil || itemCount < half {
 		return itemCount, err
 	}
-	itemCount, err = readValidKeys(ctx, transaction, table, items[half:])
+	itemCount, err = readValidKeys(ctx, transaction, table, items[half:], limits)
 	return half + itemCount, err
 }
 
@@ -127,8 +137,10 @@ func isInvalidValue(err error) bool {
 }
 
 // readRows sets the Rows and the EqualKey of each of items whose key it finds, and leaves the others as they are.
-// Without locks, it skips the rows beyond maxBatchBytes. It returns the number of items before the first such row.
-func readRows(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items []item, mode lockMode) (int, error) {
+// It skips the rows beyond maxBytes. It returns the number of items before the first such row.
+func readRows(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, items []item, mode lockMode, maxBytes int,
+) (int, error) {
 	var input tablesql.InputRows
 	keyColumns := tablesql.GetKeyColumns(table)
 	lookupColumns, err := snapshot.LoadLookupColumns(ctx, conn, table)
@@ -156,7 +168,7 @@ func readRows(ctx context.Context, conn *pgx.Conn, table *catalog.Table, items [
 			return err
 		}
 		found, keyValues, rowValues := &items[index], values[1:1+len(keyColumns)], values[1+len(keyColumns):]
-		if mode == lockNone && index > 0 && byteCount >= maxBatchBytes {
+		if index > 0 && byteCount >= maxBytes {
 			itemCount = min(itemCount, index)
 			return nil
 		}

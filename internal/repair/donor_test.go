@@ -23,9 +23,9 @@ func TestBatchOfLargeRowsAfterSmallOnesIsBoundedByBytes(t *testing.T) {
 	for id := range 45 {
 		part.Items = append(part.Items, item{Key: change.AppendTuple(nil, change.NewText(strconv.Itoa(id+1)))})
 	}
-	parts, err := (&Service{}).readBatch(t.Context(), conn, batch{part}, true)
+	parts, err := (&Service{}).readBatch(t.Context(), conn, batch{part}, urgentReads)
 	require.NoError(t, err)
-	require.Less(t, parts.countBytes(), 2*maxBatchBytes)
+	require.Less(t, parts.countBytes(), 2*urgentReads.batchBytes)
 	require.Greater(t, parts.countItems(), 25)
 	for _, read := range parts[0].Items {
 		require.Len(t, read.Rows, 1)

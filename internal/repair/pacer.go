@@ -77,7 +77,23 @@ func (p *pacer) getBatchRows() int {
 	}
 }
 
-// isPipelined reports whether batches overlap, and are read in large statements.
+func (p *pacer) getReadLimits() readLimits {
+	switch {
+	case p.isRangeCopy:
+		return rangeReads
+	case p.isResync:
+		return urgentReads
+	default:
+		return backgroundReads
+	}
+}
+
+// beginRangeCopy skips the smallest batches, whose round trips would take longer than their writes.
+func (p *pacer) beginRangeCopy() {
+	p.isRangeCopy, p.batchRows = true, max(p.batchRows, resyncBatchRows)
+}
+
+// isPipelined reports whether batches overlap.
 func (p *pacer) isPipelined() bool { return p.isResync || p.isRangeCopy }
 
 // recordRead makes the next batch wait for the rate limits of this one.

@@ -85,7 +85,7 @@ func (p *pass) copyRanges(ctx context.Context) error {
 	if err := p.waitForLedger(ctx); err != nil {
 		return err
 	}
-	p.pacer.isRangeCopy = true
+	p.pacer.beginRangeCopy()
 	endTime := time.Now().Add(maxRangeCopyDuration)
 	for _, diverged := range p.listDivergedTables(p.site) {
 		if err := p.copyTableRanges(ctx, diverged, endTime); err != nil {

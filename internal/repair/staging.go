@@ -221,7 +221,7 @@ func (s *Service) fetchBatch(ctx context.Context, request batchRequest) ([]byte,
 	err := s.runAtMarker(ctx, request, func(_ *stagedBatch, parts batch, position change.Position) error {
 		markerPosition = position
 		return s.writerPool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
-			fetched, err = s.readBatch(ctx, conn.Conn(), parts, true)
+			fetched, err = s.readBatch(ctx, conn.Conn(), parts, urgentReads)
 			return err
 		})
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 // readFromPrimary sets the parts of started to a prefix of parts, with their rows.
 func (p *pass) readFromPrimary(ctx context.Context, started *transfer, parts batch) (err error) {
 	startTime := time.Now()
-	started.parts, err = p.readBatch(ctx, started.conn, parts, p.pacer.isPipelined())
+	started.parts, err = p.readBatch(ctx, started.conn, parts, p.pacer.getReadLimits())
 	started.cost = batchCost{rowCount: started.parts.countItems(), preparationDuration: time.Since(startTime)}
 	return err
 }
@@ -140,7 +141,7 @@ func lockRows(ctx context.Context, transaction pgx.Tx, parts batch, mode lockMod
 			return nil
 		}
 		err := runWithLockedTable(ctx, transaction, table, func(_ pgx.Tx, table *catalog.Table) error {
-			_, err := readRows(ctx, transaction.Conn(), table, part.Items, mode)
+			_, err := readRows(ctx, transaction.Conn(), table, part.Items, mode, math.MaxInt)
 			return err
 		})
 		if postgres.GetSQLState(err) == pgerrcode.LockNotAvailable || isInvalidValue(err) {
