@@ -53,6 +53,7 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 		return report.Shard{}, err
 	}
 	shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
+	shard.Reason = v.decideDespiteRefusals(record).Reason
 	if verdict.IsUndecidable(len(record.Sites)) {
 		return shard, nil
 	}
@@ -96,8 +97,9 @@ func (v *Verifier) collectStoredEvidence(request EvidenceRequest) (report.Shard,
 			v.env.Node.Shard, request.Position, record.Position)
 	}
 	shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
-	if request.Table == "" {
-		return shard, nil
+	decision, err := v.decideFromHistory(record)
+	if shard.Reason = decision.Reason; err != nil || request.Table == "" {
+		return shard, err
 	}
 	tableNames, err := history.GetTableNames(record.Checkpoints[record.PrimarySite].SchemaDigest)
 	if err != nil {

@@ -35,18 +35,38 @@ func (v *Verifier) decideDespiteRefusals(record verdict.Record) verdict.Decision
 	if !slices.Contains(decision.OutlierSites, record.PrimarySite) || mismatchCounts[record.PrimarySite] > 0 {
 		return decision
 	}
-	var differingSites []string
 	refusals := v.GetRefusals()
+	return blameReplicas(record, func(site string) bool {
+		return mismatchCounts[site] > 0 && (refusals[site].HasFailedStatement || len(refusals[site].Tables) > 0)
+	})
+}
+
+// decideFromHistory is decideDespiteRefusals for a past record, of which only the ledger's mismatches are left.
+func (v *Verifier) decideFromHistory(record verdict.Record) (verdict.Decision, error) {
+	decision := record.Decide()
+	if !slices.Contains(decision.OutlierSites, record.PrimarySite) {
+		return decision, nil
+	}
+	isOutlier, err := v.service.ledger.ListOutliersAt(record.Position)
+	if err != nil || isOutlier[record.PrimarySite] {
+		return decision, err
+	}
+	return blameReplicas(record, func(site string) bool { return isOutlier[site] }), nil
+}
+
+// blameReplicas is record.Decide, but names the replicas that differ from the primary if isWrong holds for each.
+func blameReplicas(record verdict.Record, isWrong func(site string) bool) verdict.Decision {
+	var differingSites []string
 	for _, site := range record.Sites {
 		if record.DecideCopy(site).Verdict != verdict.Mismatch {
 			continue
 		}
-		if mismatchCounts[site] == 0 || !refusals[site].HasFailedStatement && len(refusals[site].Tables) == 0 {
-			return decision
+		if !isWrong(site) {
+			return record.Decide()
 		}
 		differingSites = append(differingSites, site)
 	}
-	return decision.WithOutliers(differingSites)
+	return record.Decide().WithOutliers(differingSites)
 }
 
 // readRefusals returns what this replica has refused to apply since it last matched, or previous after an error.

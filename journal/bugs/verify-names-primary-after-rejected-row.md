@@ -8,7 +8,7 @@
 
 **Fix.** `verify` names the replicas if the ledger holds no mismatch of the primary, and each differing replica has a mismatch and a refusal.
 
-**Open.** A report, and the verdict of an earlier position, derive their reason from the digests alone, which `report check` repeats offline:
-`replay/report_names_primary_after_rejected_row`. No fix was tried for those.
+**Second fix.** A report derived its reason from the digests alone. It now has the reason of `verify`, or for an earlier position that of the mismatches
+that were open at it. `report check` derives only the verdict again, which is the same.
 
 **Test.** `TestReplicasThatRejectARowDoNotOutvoteThePrimary` in `test/e2e`, whose new step failed without the fix.

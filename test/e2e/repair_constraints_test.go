@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -110,6 +111,13 @@ func TestReplicasThatRejectARowDoNotOutvoteThePrimary(t *testing.T) {
 	harness.WaitUntil(t, "verify names the replicas", func() bool {
 		return strings.Contains(cluster.Run("verify").Stdout, "diverged: "+strings.Join(harness.Sites[1:], ", "))
 	})
+	reason := fmt.Sprintf(`"reason": "diverged: %s"`, strings.Join(harness.Sites[1:], ", "))
+	requireStdout(t, cluster.Run("report"), reason)
+	var lastPosition int64
+	for _, mismatch := range cluster.ListMismatches() {
+		lastPosition = max(lastPosition, mismatch.Position)
+	}
+	requireStdout(t, cluster.Run("report", "--shard", "shard0", "--position", fmt.Sprint(lastPosition)), reason)
 	cluster.Run("repair", "--from", "cloud-a", "--timeout", "1m").RequireExit(t, harness.ExitRefused)
 	require.Equal(t, 1, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM parcel"))
 	for _, site := range harness.Sites[1:] {

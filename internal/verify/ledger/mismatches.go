@@ -142,17 +142,30 @@ func (l *Ledger) ListMismatches(filter Filter) ([]Mismatch, error) {
 func (l *Ledger) CountMismatchesAt(
 	position change.Position, table string, keyRange hashtree.Range,
 ) (mismatchCount int64, err error) {
-	err = scanValues(l.database, []byte{prefixMismatch}, []byte{prefixMismatch + 1}, func(_ []byte, mismatch Mismatch) error {
-		endPosition := max(mismatch.EndPosition, mismatch.RepairedPosition)
-		wasOpen := mismatch.Position <= position && (endPosition == 0 || position < endPosition)
+	err = l.scanMismatchesAt(position, func(mismatch Mismatch) {
 		isInRange := hashtree.NewRange(mismatch.KeyHash, keyRange.Bits) == keyRange &&
 			(mismatch.Kind != KindRange || keyRange.Bits <= mismatch.RangeBits)
-		if wasOpen && mismatch.Table == table && (mismatch.Kind == KindSchema || isInRange) {
+		if mismatch.Table == table && (mismatch.Kind == KindSchema || isInRange) {
 			mismatchCount += max(1, mismatch.RowCount)
+		}
+	})
+	return mismatchCount, err
+}
+
+// ListOutliersAt returns the set of the sites with a mismatch that was open at position.
+func (l *Ledger) ListOutliersAt(position change.Position) (map[string]bool, error) {
+	sites := map[string]bool{}
+	return sites, l.scanMismatchesAt(position, func(mismatch Mismatch) { sites[mismatch.Site] = true })
+}
+
+func (l *Ledger) scanMismatchesAt(position change.Position, visit func(Mismatch)) error {
+	return scanValues(l.database, []byte{prefixMismatch}, []byte{prefixMismatch + 1}, func(_ []byte, mismatch Mismatch) error {
+		endPosition := max(mismatch.EndPosition, mismatch.RepairedPosition)
+		if mismatch.Position <= position && (endPosition == 0 || position < endPosition) {
+			visit(mismatch)
 		}
 		return nil
 	})
-	return mismatchCount, err
 }
 
 // ListIncidents returns the selected incidents, oldest first.
