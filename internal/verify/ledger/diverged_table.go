@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/verify/digest/hashtree"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
@@ -91,14 +93,14 @@ func (l *Ledger) RecordRanges(comparison Comparison, report localize.RangeReport
 				Range: reported.Range, KeyCount: reported.KeyCount, MaxKeyCount: max(reported.KeyCount, previous.MaxKeyCount),
 				MismatchID: previous.MismatchID,
 			}
-			stored.Ranges, err = append(stored.Ranges, next), errors.Join(err, writer.updateRangeMismatch(previous, next, ""))
+			stored.Ranges, err = append(stored.Ranges, next), errors.Join(err, writer.updateRangeMismatch(previous, next))
 		}
 		for _, absent := range ranges {
 			if report.Base != 0 {
 				// The range has not changed since the base.
 				stored.Ranges = append(stored.Ranges, absent)
 			} else {
-				err = errors.Join(err, writer.closeRangeMismatch(absent, ResolutionRepaired))
+				err = errors.Join(err, writer.closeRangeMismatch(absent, ResolutionRepaired, 0))
 			}
 		}
 		stored.LatestPosition, stored.RootDifference, stored.IsResync, stored.RecordedAt =
@@ -119,11 +121,44 @@ func (l *Ledger) closeRanges(
 		if !isFound || stored.LatestPosition >= endPosition {
 			return nil
 		}
+		// If about as many keys are listed as were estimated, any difference is an error of the estimate.
+		isEstimateCurrent := writer.differenceCounts[copyTable{comparison.Site, table}].rowCount >= stored.CountKeys()/2
 		for _, diverged := range stored.Ranges {
-			err = errors.Join(err, writer.closeRangeMismatch(diverged, resolution))
+			rangeResolution, remainingCount := resolution, diverged.KeyCount
+			if resolution == ResolutionListed && !isEstimateCurrent {
+				if remainingCount, err = writer.countListedKeys(table, diverged.Range); err != nil {
+					return err
+				} else if remainingCount == 0 {
+					rangeResolution = ResolutionRepaired
+				}
+			}
+			if err := writer.closeRangeMismatch(diverged, rangeResolution, remainingCount); err != nil {
+				return err
+			}
 		}
 		stored.Ranges = nil
-		return errors.Join(err, writer.saveDivergedTable(stored))
+		return writer.saveDivergedTable(stored)
+	})
+}
+
+func (w *rowWriter) countListedKeys(table change.TableName, keyRange hashtree.Range) (keyCount int64, err error) {
+	err = scanHashes(w.batch, table, keyRange.Prefix, keyRange.GetLastHash(), func(row DivergedRow) {
+		if _, differs := row.Differences[w.comparison.Site]; differs {
+			keyCount++
+		}
+	})
+	return keyCount, err
+}
+
+// scanHashes visits the diverged rows of table with a key hash in [firstHash, lastHash].
+func scanHashes(reader pebble.Reader, table change.TableName, firstHash, lastHash uint32, visit func(DivergedRow)) error {
+	_, end := encodeTableBounds(table)
+	return scanValues(reader, DivergedRow{Table: table, KeyHash: firstHash}.encodeKey(), end, func(_ []byte, row DivergedRow) error {
+		if row.KeyHash > lastHash {
+			return errStopScan
+		}
+		visit(row)
+		return nil
 	})
 }
 
@@ -162,37 +197,42 @@ func (w *rowWriter) openRangeMismatch(report localize.RangeReport, reported loca
 	return w.addMismatch(mismatch)
 }
 
-func (w *rowWriter) closeRangeMismatch(diverged DivergedRange, resolution Resolution) error {
-	next := diverged
-	next.KeyCount = 0
-	return w.updateRangeMismatch(diverged, next, resolution)
+// updateRangeMismatch gives the mismatch of a range, if it has one, and its incident the counts of next.
+func (w *rowWriter) updateRangeMismatch(previous, next DivergedRange) error {
+	return w.modifyMismatch(next.MismatchID, func(mismatch *Mismatch, incident *Incident) {
+		incident.MismatchCount += next.MaxKeyCount - mismatch.RowCount
+		incident.OpenCount += next.KeyCount - previous.KeyCount
+		mismatch.RowCount = next.MaxKeyCount
+	})
 }
 
-// updateRangeMismatch gives the mismatch of a range and its incident the counts of next, and closes the mismatch unless
-// resolution is empty.
-func (w *rowWriter) updateRangeMismatch(previous, next DivergedRange, resolution Resolution) error {
-	key := encodeKey(prefixMismatch, uint64(next.MismatchID))
+// closeRangeMismatch takes the number of the range's rows that have not been repaired.
+func (w *rowWriter) closeRangeMismatch(diverged DivergedRange, resolution Resolution, remainingCount int64) error {
+	return w.modifyMismatch(diverged.MismatchID, func(mismatch *Mismatch, incident *Incident) {
+		incident.OpenCount -= diverged.KeyCount
+		mismatch.Resolution, mismatch.EndPosition = resolution, w.comparison.Position
+		switch resolution {
+		case ResolutionSiteRemoved:
+			incident.UnrepairedCount += remainingCount
+		case ResolutionListed:
+			// The mismatches of the keys count those rows.
+			remainingCount = min(remainingCount, mismatch.RowCount)
+			incident.MismatchCount, mismatch.RowCount = incident.MismatchCount-remainingCount, mismatch.RowCount-remainingCount
+		default:
+			mismatch.IsRepaired, mismatch.RepairedPosition = true, mismatch.EndPosition
+		}
+	})
+}
+
+// modifyMismatch changes the open mismatch of a range, if it exists, and deletes it if no row is left.
+func (w *rowWriter) modifyMismatch(id ID, modify func(*Mismatch, *Incident)) error {
+	key := encodeKey(prefixMismatch, uint64(id))
 	mismatch, isFound, err := getValue[Mismatch](w.batch, key)
 	if err != nil || !isFound {
 		return err
 	}
 	incident := w.openIncidents[incidentKey{mismatch.Site, mismatch.Table}]
-	incident.MismatchCount += next.MaxKeyCount - mismatch.RowCount
-	incident.OpenCount += next.KeyCount - previous.KeyCount
-	mismatch.RowCount = next.MaxKeyCount
-	if mismatch.Resolution = resolution; resolution != "" {
-		mismatch.EndPosition = w.comparison.Position
-	}
-	switch resolution {
-	case ResolutionRepaired:
-		mismatch.IsRepaired, mismatch.RepairedPosition = true, mismatch.EndPosition
-	case ResolutionSiteRemoved:
-		incident.UnrepairedCount += previous.KeyCount
-	case ResolutionListed:
-		// The mismatches of the keys count the remaining rows.
-		incident.MismatchCount -= previous.KeyCount
-		mismatch.RowCount -= previous.KeyCount
-	}
+	modify(&mismatch, &incident)
 	w.saveIncident(incident)
 	return w.setOrDelete(key, mismatch, mismatch.RowCount > 0)
 }
@@ -205,16 +245,8 @@ func (l *Ledger) DescribeRows(comparison Comparison, differences []localize.Diff
 		return nil, nil
 	}
 	first, last := differences[0], differences[len(differences)-1]
-	start := DivergedRow{Table: first.Table, KeyHash: first.KeyHash}.encodeKey()
-	_, end := encodeTableBounds(first.Table)
 	storedRows := map[string]DivergedRow{}
-	err := scanValues(l.database, start, end, func(_ []byte, row DivergedRow) error {
-		if row.KeyHash > last.KeyHash {
-			return errStopScan
-		}
-		storedRows[string(row.Key)] = row
-		return nil
-	})
+	err := scanHashes(l.database, first.Table, first.KeyHash, last.KeyHash, func(row DivergedRow) { storedRows[string(row.Key)] = row })
 	rows, sharedDifferences := make([]DivergedRow, len(differences)), map[[2]localize.Version]map[string]ReplicaDifference{}
 	for index, difference := range differences {
 		if stored, isStored := storedRows[string(difference.Key)]; isStored {
