@@ -15,7 +15,7 @@ const StaleFraction = 0.01
 const (
 	assumedBytesPerSecond = 100 << 20
 	indexedRowsPerSecond  = 2_000_000
-	repairedRowsPerSecond = 10_000
+	repairedRowsPerSecond = 30_000
 )
 
 // Shard describes the primary of one shard. Sample is zero if it was not measured.

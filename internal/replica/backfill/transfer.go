@@ -52,7 +52,8 @@ type transferState struct {
 	transferWindow, proposalWindow window
 	// catchUpWindow holds the catch-up reads that this site proposed, and follows the time that their relays take.
 	catchUpWindow window
-	// isBehind is that of the last claim with proposals. isCatchUpSlow is true once catchUpWindow has stopped doubling.
+	// isBehind is that of the last claim with proposals. isCatchUpSlow is true if the last catch-up read took half of its
+	// target latency.
 	isBehind, isCatchUpSlow bool
 	// transferring are the chunks in transferWindow, oldest first.
 	transferring []*chunk
@@ -384,8 +385,9 @@ func (r *round) recordTransfer(received *chunk, endTime time.Time, err error) {
 		policy.recordSuccess(received.RelaySite)
 		if received.ProposerSite == r.env.Node.Site {
 			// A smaller window would not shorten the wait for the other site's applier.
-			preparation := received.headerTime.Sub(received.startTime) - received.response.header.WaitDuration
-			r.catchUpWindow.recordLatency(received.ExpectedBytes, max(preparation, 0), catchUpLatencyFactor*targetLatency)
+			preparation := received.headerTime.Sub(received.startTime)
+			r.catchUpWindow.recordLatency(received.ExpectedBytes, max(preparation-received.response.header.WaitDuration, 0),
+				catchUpLatencyFactor*targetLatency)
 			r.isCatchUpSlow = 2*preparation > catchUpLatencyFactor*targetLatency
 		}
 		// The time before the header is another site's, and must not shrink the windows of this one's link and loaders.

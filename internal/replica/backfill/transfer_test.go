@@ -1,0 +1,41 @@
+package backfill
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/host"
+)
+
+func TestSlowCatchUpReadsShrinkNoOtherWindowAndLetTheDonorSupplyTheRest(t *testing.T) {
+	settings, env := config.NewDefault().Copy, &host.Environment{Node: config.Node{Site: "slow"}}
+	r := &round{
+		Copier: &Copier{env: env, relay: newRelayClient(env, nil, 1)}, transferState: newTransferState(settings, &transferState{}),
+	}
+	initialSize := r.proposalWindow.size
+	// fillCatchUpWindow returns chunks whose first message took preparation.
+	fillCatchUpWindow := func(preparation time.Duration) (chunks []*chunk) {
+		for r.chooseProposalWindow() == &r.catchUpWindow {
+			next := &chunk{startTime: time.Now().Add(-preparation), headerTime: time.Now(), response: response{header: &readHeader{}}}
+			next.ProposerSite, next.RelaySite, next.IsCatchUp, next.ExpectedBytes = "slow", "fast", true, minChunkSize
+			r.changeTransferUsage(next, 1)
+			chunks = append(chunks, next)
+		}
+		return chunks
+	}
+	r.isBehind = true
+	chunks := fillCatchUpWindow(2 * baseTargetLatency)
+	require.Nil(t, r.chooseProposalWindow(), "the donor is not read before a catch-up read has been slow")
+	for _, next := range chunks {
+		r.recordTransfer(next, time.Now(), nil)
+		r.changeTransferUsage(next, -1)
+	}
+	require.Greater(t, r.catchUpWindow.size, initialSize)
+	require.Greater(t, r.transferWindow.size, initialSize)
+	require.Equal(t, initialSize, r.proposalWindow.size)
+	fillCatchUpWindow(0)
+	require.Same(t, &r.proposalWindow, r.chooseProposalWindow())
+}
