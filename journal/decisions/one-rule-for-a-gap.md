@@ -50,6 +50,12 @@ The former leader was still compared at once when it rejoined, which read the ta
 | 16 | 0.2 s; 1.0 s | 0.4 s; 0.8 s | 0; 0 |
 | 17 | 0.2 s; 0.4 s | 0.6 s; 0.6 s | 0; 0 |
 
+On version 15, with 300,000 and 3 million rows, the primary's failover gave a match after 1.6 and 1.2 s, and paused reads for 1.6 and 2.0 s. The peak rate was not run.
+
+Rows that a gap appended to a table without a key are merged in the same way, unless the feed removes a row first. That gains less than we expected:
+the repair of each replica still scans such a table. It also removed the only case in which a gap pass could prove an absent row lost. The independent
+check had found that the scrub then blamed the intact standby, and did not rewrite it after the repair. The scrub now finds those rows itself.
+
 ## A wrong guess
 
 With 5,000 updates/s and a write transaction of 6 s always open, a dropped slot paused reads for 6.5 to 28 s on a machine with a load average of 90 to 440.
