@@ -16,8 +16,6 @@ type ReplicaState struct {
 	Position   change.Position
 	Outcomes   map[change.TableName]localize.Outcome
 	IsInResync bool
-	// MatchPosition is the last checkpoint at which the replica matched the primary, or 0.
-	MatchPosition change.Position
 	// DivergedTables are those of which the ledger has only ranges.
 	DivergedTables map[change.TableName]ledger.DivergedTable
 }
@@ -42,16 +40,8 @@ func (v *Verifier) GetReplicaStates() map[string]ReplicaState {
 func (p copyProgress) getReplicaState(divergedTables map[change.TableName]ledger.DivergedTable) ReplicaState {
 	return ReplicaState{
 		Position: p.cursor.Position, Outcomes: p.outcomes, IsInResync: p.isInResync(),
-		MatchPosition: p.cursor.MatchPosition, DivergedTables: divergedTables,
+		DivergedTables: divergedTables,
 	}
-}
-
-// WaitForResyncState waits until the IsInResync of the replica at site equals isInResync.
-func (v *Verifier) WaitForResyncState(ctx context.Context, site string, isInResync bool) (ReplicaState, error) {
-	current, err := v.progress.WaitUntil(ctx, func(current progress) bool {
-		return current.copies[site].isInResync() == isInResync
-	})
-	return current.copies[site].getReplicaState(v.service.ledger.GetCounts().GetDivergedTables(site)), err
 }
 
 // WaitForDifferences waits until the replica at site is reachable and differs from the primary and, if
