@@ -79,8 +79,7 @@ A target claims its next chunks from the relay. It gets the cached chunks that i
 read the range that the target proposes. A slow target therefore skips ahead with the fastest, and reads what it skipped later. The source
 sends extra bytes only in proportion to the difference of the rates. The relay delays new reads only while a target restores the schema or replays DDL.
 
-Still to build: a target that has a table exact at position P serves as the donor of that table, with P as the floor; and a relay
-whose own link is the slowest hands the role to the target that measures the best direct rate.
+The single relay has since been [replaced](relay-on-every-target.md).
 
 ### Indexes, freezing and statistics
 

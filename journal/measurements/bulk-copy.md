@@ -46,11 +46,8 @@ an undisturbed host, so the ratio of 2.47 is unchanged by those fixes.
 
 | Left | Obstacle and next step |
 |---|---|
-| A slow link into the relay | With that link at 1 MB/s, the others had 981 of 2,100 rows after 20 s. A bypass is easy. The return is not: one chunk of a large window would hold the applier for half a minute, and a false bypass triples the source's traffic. |
-| A slow region reads from a faster one | It reads its skipped chunks from the source. |
 | Conflicts | A chunk with one stored key goes through a staging table, which writes it twice. Probing the keys first would write it once. Not measured. |
 | The log | Each target fetches it separately during the copy. |
-| Warming the target, shards that finish together, a physical seed | Not begun. |
 
 ## Evidence for the safeguards
 
