@@ -24,7 +24,13 @@ No write waits for the read-ahead, and it ignores its errors, so it cannot chang
 
 On cached pages the lookups only cost processor time. The statistics cannot tell the operating system's cache from the disk, and the duration of a
 whole query also grows with the processors' load, which would switch the read-ahead on exactly when it hurts. So a sample of 64 lookups returns the server's clock after each.
-Preemption delays one of them, and the disk many. The leaves of updated rows are read only while at least a quarter of the table's updates are not heap-only.
+Preemption delays one of them, and the disk many.
+
+The first rule asked for two lookups above 60 µs. On a machine with 32 busy cores and all data in memory it opened 100 sessions, and the backends used 58 s instead of 35 s.
+Cached lookups take 10 to 40 µs there, and a sample with two delays of 0.6 and 16 ms is not rare. Now two consecutive samples each need four lookups above 100 µs and a mean wait of 50 µs.
+A disk of 0.1 ms is therefore read ahead only when half of the lookups miss.
+
+The leaves of updated rows are read only while at least a quarter of the table's updates are not heap-only.
 
 ## Result
 
