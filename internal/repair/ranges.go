@@ -28,6 +28,24 @@ const (
 	maxRangeCopyDuration = time.Minute
 )
 
+// rangeCopy is what the passes over one ledger.DivergedTable hand on. They use it under the target's passLock.
+type rangeCopy struct {
+	firstPosition change.Position
+	// nextHash is where the last pass stopped.
+	nextHash uint32
+	// isReindexed keeps each pass over a damaged table from rebuilding its indexes again.
+	isReindexed bool
+}
+
+func (t *target) getRangeCopy(diverged ledger.DivergedTable) *rangeCopy {
+	if stored, isFound := t.rangeCopies.Load(diverged.Table); isFound && stored.(*rangeCopy).firstPosition == diverged.FirstPosition {
+		return stored.(*rangeCopy)
+	}
+	created := &rangeCopy{firstPosition: diverged.FirstPosition}
+	t.rangeCopies.Store(diverged.Table, created)
+	return created
+}
+
 // sliceListing is the result of verify.Verifier.ListDifferences.
 type sliceListing struct {
 	ranges      []hashtree.Range
@@ -111,10 +129,8 @@ func (p *pass) addRemainingRanges(diverged ledger.DivergedTable, reason blocker)
 }
 
 // listSlices lists one slice ahead of the receiver, until ctx ends.
-func (p *pass) listSlices(ctx context.Context, diverged ledger.DivergedTable, listings chan<- sliceListing) {
+func (p *pass) listSlices(ctx context.Context, diverged ledger.DivergedTable, startHash uint32, listings chan<- sliceListing) {
 	defer close(listings)
-	stored, _ := p.targets[p.site].resumeHashes.Load(diverged.Table)
-	startHash, _ := stored.(uint32)
 	for _, ranges := range splitIntoSlices(diverged, startHash) {
 		listing := sliceListing{ranges: ranges}
 		listing.comparison, listing.differences, listing.err = p.verifier.ListDifferences(ctx, diverged, ranges)
@@ -125,9 +141,15 @@ func (p *pass) listSlices(ctx context.Context, diverged ledger.DivergedTable, li
 }
 
 func (p *pass) copyTableRanges(ctx context.Context, diverged ledger.DivergedTable, endTime time.Time) error {
+	progress := &rangeCopy{}
+	if !p.request.IsDryRun {
+		progress = p.targets[p.site].getRangeCopy(diverged)
+	}
+	p.reindexedTables[diverged.Table] = p.reindexedTables[diverged.Table] || progress.isReindexed
+	defer func() { progress.isReindexed = p.reindexedTables[diverged.Table] }()
 	listCtx, cancel := context.WithCancel(ctx)
 	listings := make(chan sliceListing)
-	go p.listSlices(listCtx, diverged, listings)
+	go p.listSlices(listCtx, diverged, progress.nextHash, listings)
 	defer func() {
 		cancel()
 		for range listings {
@@ -149,7 +171,7 @@ func (p *pass) copyTableRanges(ctx context.Context, diverged ledger.DivergedTabl
 		if err != nil {
 			return err
 		}
-		p.targets[p.site].resumeHashes.Store(diverged.Table, listing.ranges[len(listing.ranges)-1].GetLastHash()+1)
+		progress.nextHash = listing.ranges[len(listing.ranges)-1].GetLastHash() + 1
 		selectedCount, blockedCount = selectedCount+len(rows), blockedCount+len(listing.differences)-len(rows)
 		if selectedCount == 0 && blockedCount >= localize.MaxListedKeys {
 			break

@@ -68,8 +68,8 @@ type target struct {
 	limiter  *throttle.Limiter
 	// claimTimeout is how long the applier waits at a marker. It grows while that is too short.
 	claimTimeout host.Watched[time.Duration]
-	// resumeHashes maps a change.TableName to the key hash at which the last copy of its ranges stopped.
-	resumeHashes sync.Map
+	// rangeCopies maps a change.TableName to the *rangeCopy of its last ledger.DivergedTable.
+	rangeCopies sync.Map
 }
 
 // Status describes the repairs that this agent has directed since it started.

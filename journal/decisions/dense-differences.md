@@ -24,7 +24,8 @@ before all were named, so a link that broke every 20 s stopped a repair of 2.5 m
 - **Ranges confirm nothing.** A replica with ranges is no witness for another, because the ledger lacks its keys.
 - **Anything that can blame the primary stays by key:** damage in its index, dense differences on every replica outside a resync, `--from REPLICA`,
   and a round of the ranges in which the policy permits no row. Votes, preserved rows and overwritten mismatches therefore did not change.
-- **Resuming needs no stored state.** A repaired range has equal sums. The pass only remembers the hash at which it stopped.
+- **Resuming needs no stored state.** A repaired range has equal sums. A pass lasts a minute, and hands on only the hash at which it stopped, and whether it
+  has rebuilt the indexes of a damaged table. Without the latter, each pass rebuilt them again.
 - A row that changed between its read and its marker is tried again without locks for as long as that halves their number.
 
 ## Measurements
@@ -40,6 +41,16 @@ three regions.
 
 The first version listed keys as localization does, with fingerprints, a lookup of each unmatched key on both copies, and a map in each row. The
 last column scans each copy once, shares that map between rows, and looks a key up once for its proof instead of twice.
+
+| Later runs, at a load average above 150 | Initial copy of the table to three regions | Match after |
+|---|---|---|
+| Three replicas miss 1.2 million inserts, under 20,000 updates/s of those rows (406 s before, on ten processors) | 11.0 s, 31 CPU-s | 49 s, 142 CPU-s with the load |
+| 40,000 rows of 6.4 KB differ on one replica, 100 ms; batches of 32 MiB and no rate limit | 14.6 s, 41 CPU-s | 10 s, 26 CPU-s |
+
+**The goal of twice the copy is missed for narrow rows.** Without the background that an idle replica shows, a million repaired rows cost about 44 CPU-s,
+against about 15 for a copy to one region. The largest part is the replica's deletion into the quarantine, which takes 2.7 times as long as the insertion.
+Then come the decoding and hashing of both, and the primary's lookups at 3 to 4 µs a key, which each replica repeats. The next steps are an update in
+place, one quarantine row for a batch, and one read for all replicas of a resync.
 
 A break of 1 s every 20 s used to stop the repair of 2.5 million rows. Now 1.7 million were repaired after 40 s.
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 
@@ -74,6 +75,27 @@ func TestDenseDifferencesAreReportedAndCopiedByRange(t *testing.T) {
 	require.Equal(t, []int{replacedCount, 0}, pgtest.QueryValue[[]int](t, cluster.GetDSN(0, "cloud-b"), `
 		SELECT ARRAY[count(*) FILTER (WHERE row_values ->> 'price' = '-1'), count(*) FILTER (WHERE row_values ->> 'price' <> '-1')]
 		FROM lagproof.quarantine`), "the wrong and the right rows in the quarantine")
+}
+
+func TestInterruptedRangeCopyRebuildsTheIndexesOnce(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{
+		InitSQL: rangeTableSQL, Settings: append([]string{"repair.rate=200KB"}, manualRepairSettings...),
+	})
+	filedamage.FindHeap(t, cluster, "cloud-b", "item").ModifyContent(func(content []byte) { clear(content) })
+	cluster.Run("scrub", "--site", "cloud-b").RequireExit(t, harness.ExitMismatch)
+	countRows := func() int { return pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(*) FROM item") }
+	results := make(chan harness.Result, 1)
+	go func() { results <- cluster.Run("repair", "--timeout", "2m") }()
+	harness.WaitUntil(t, "the second batch is written", func() bool { return countRows() > 10000 })
+	cluster.InjectFault("partition", "cloud-b")
+	harness.WaitUntil(t, "the pass fails", func() bool { return strings.Contains(cluster.ReadLog("onprem-0"), "repair failed") })
+	cluster.InjectFault("heal")
+	cluster.MustRun("throttle", "--repair", "1GB")
+	(<-results).RequireExit(t, 0)
+	cluster.RequireMatch()
+	cluster.RequireIdenticalCopies()
+	require.Equal(t, 1, strings.Count(cluster.ReadLog("cloud-b-0"), "rebuilding the indexes of a damaged table"))
 }
 
 func TestDenseDifferencesOfThePrimaryAreNamedByKeyAndOverwriteNothing(t *testing.T) {

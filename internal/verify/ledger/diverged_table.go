@@ -20,6 +20,8 @@ type DivergedTable struct {
 	Site   string           `json:"site"`
 	Table  change.TableName `json:"table"`
 	Ranges []DivergedRange  `json:"ranges"`
+	// FirstPosition is the checkpoint of the first localize.RangeReport.
+	FirstPosition change.Position `json:"first_position"`
 	// BasePosition is 0, or a checkpoint at which the ledger had every differing key.
 	BasePosition change.Position `json:"base_position"`
 	// The other fields describe the last localize.RangeReport.
@@ -72,7 +74,7 @@ func (l *Ledger) RecordRanges(comparison Comparison, report localize.RangeReport
 	return l.updateRows(comparison, func(writer *rowWriter) (err error) {
 		stored, isFound := writer.divergedTables[copyTable{comparison.Site, report.Table}]
 		if !isFound {
-			stored = DivergedTable{Site: comparison.Site, Table: report.Table, BasePosition: report.Base}
+			stored = DivergedTable{Site: comparison.Site, Table: report.Table, FirstPosition: comparison.Position, BasePosition: report.Base}
 		}
 		ranges := map[hashtree.Range]DivergedRange{}
 		for _, previous := range stored.Ranges {
