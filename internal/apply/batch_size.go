@@ -32,10 +32,11 @@ const (
 )
 
 // The running batches together hold about maxMemoryFactor times config.Apply.BatchBytes at most, with changeOverhead for
-// each change.
+// each change. A backlog makes them grow only to backlogMemoryFactor times.
 const (
-	maxMemoryFactor = 24
-	changeOverhead  = 200
+	maxMemoryFactor     = 24
+	backlogMemoryFactor = 16
+	changeOverhead      = 200
 )
 
 // While maxWaitingCount batches wait for their predecessors, the path between the commits is the limit. Another batch
@@ -80,14 +81,12 @@ func (p *Pipeline) isFilled(changes *changeSet, divisor int) bool {
 
 func (s *changeSet) estimateMemory() int { return s.byteCount + changeOverhead*len(s.changes) }
 
-func (p *Pipeline) getMemoryLimit() int { return maxMemoryFactor * int(p.options.Config.BatchBytes) }
-
 func (p *Pipeline) isOutOfMemoryLocked() bool {
 	byteCount := 0
 	for _, running := range p.running {
 		byteCount += running.changes.estimateMemory()
 	}
-	return byteCount > p.getMemoryLimit()
+	return byteCount > maxMemoryFactor*int(p.options.Config.BatchBytes)
 }
 
 func (p *Pipeline) getBacklogLimitLocked() int {
@@ -98,7 +97,8 @@ func (p *Pipeline) isFullLocked(candidate *batch) bool {
 	changes := &candidate.changes
 	changeCount := len(changes.changes)
 	return p.exceedsDependentLimitLocked(candidate) || p.isFilled(changes, 1) && (p.history.backlogChangeCount < minBacklogChangeCount || changeCount >= p.getBacklogLimitLocked() ||
-		changes.estimateMemory()*max(p.options.Config.Connections, maxMemoryFactor/maxBatchFactor) >= p.getMemoryLimit())
+		changes.estimateMemory()*max(p.options.Config.Connections, backlogMemoryFactor/maxBatchFactor) >=
+			backlogMemoryFactor*int(p.options.Config.BatchBytes))
 }
 
 // isClosedLocked reports whether candidate, which has not been able to start, accepts no further transaction.

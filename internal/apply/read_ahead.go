@@ -62,6 +62,15 @@ type readRequest struct {
 	isStopped atomic.Bool
 }
 
+func (r *readRequest) hasActivePath() bool {
+	for target := range r.tables {
+		if paths := target.readPaths.paths.Load(); paths != nil && slices.ContainsFunc(*paths, (*readPath).isActive) {
+			return true
+		}
+	}
+	return false
+}
+
 func newReadAhead(ctx context.Context, workers *sync.WaitGroup, database postgres.Database, maxConnections int) (*readAhead, error) {
 	config, err := newPoolConfig(database, "apply read-ahead", maxConnections)
 	if err != nil {
@@ -87,13 +96,20 @@ func (r *readAhead) start(changes *changeSet) (stop func()) {
 		return func() {}
 	}
 	request, queued := &readRequest{tables: changes.tables}, make(chan struct{})
-	r.mutex.Lock()
-	previousQueued := r.lastQueued
-	r.lastQueued = queued
-	r.mutex.Unlock()
+	var previousQueued chan struct{}
+	enqueue := sync.OnceFunc(func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		previousQueued, r.lastQueued = r.lastQueued, queued
+	})
+	// Later sets wait for this one's samples only while they would otherwise read nothing.
+	if !request.hasActivePath() {
+		enqueue()
+	}
 	r.workers.Go(func() {
 		defer close(queued)
 		r.sampleTables(request)
+		enqueue()
 		<-previousQueued
 		for target, changes := range request.tables {
 			r.readTable(request, target, changes.netChanges)

@@ -23,6 +23,9 @@ Measurements are single runs on four cores of a busy machine, unless they say ot
 | `VACUUM FULL` of `lagproof.position` once the snapshot has ended | A read uses one page again. A plain `VACUUM` cannot truncate it, because the row stays on the last page. |
 | The reader is ended after `apply.max_lock_wait` of overload | The only one that bounds the lag. |
 
+Grown batches of 230-byte rows that counted as 384 MiB kept 700 MiB of the heap live, so growth now ends at 256 MiB: about 37,000 changes on each of 16 connections.
+Batches that start before they are full take the count back, so growth does not begin while the feed is hardly faster than the commits.
+
 ## Growth can be wrong
 
 With uniform keys among N rows, a batch of B changes shares about B²/N keys with its predecessor, and those are serial. So for N between about
