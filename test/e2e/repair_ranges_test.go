@@ -84,7 +84,9 @@ func TestInterruptedRangeCopyRebuildsTheIndexesOnce(t *testing.T) {
 	})
 	filedamage.FindHeap(t, cluster, "cloud-b", "item").ModifyContent(func(content []byte) { clear(content) })
 	cluster.Run("scrub", "--site", "cloud-b").RequireExit(t, harness.ExitMismatch)
-	countRows := func() int { return pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(*) FROM item") }
+	countRows := func() int {
+		return pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(*) FROM item")
+	}
 	results := make(chan harness.Result, 1)
 	go func() { results <- cluster.Run("repair", "--timeout", "2m") }()
 	harness.WaitUntil(t, "the second batch is written", func() bool { return countRows() > 10000 })
