@@ -380,7 +380,9 @@ func (r *round) recordTransfer(received *chunk, endTime time.Time, err error) {
 	targetLatency := r.getTargetLatency()
 	if r.isDirect(received) {
 		policy.directDuration, policy.directBytes = endTime.Sub(received.startTime), received.ExpectedBytes
-		r.proposalWindow.recordLatency(received.ExpectedBytes, policy.directDuration, targetLatency)
+		// A smaller window would not shorten the donor's fixed delay. Like a round trip, the window must cover it.
+		received.startTime = received.startTime.Add(min(received.response.header.WaitDuration, policy.directDuration))
+		r.proposalWindow.recordLatency(received.ExpectedBytes, endTime.Sub(received.startTime), targetLatency)
 	} else {
 		policy.recordSuccess(received.RelaySite)
 		if received.ProposerSite == r.env.Node.Site {

@@ -39,3 +39,17 @@ func TestSlowCatchUpReadsShrinkNoOtherWindowAndLetTheDonorSupplyTheRest(t *testi
 	fillCatchUpWindow(0)
 	require.Same(t, &r.proposalWindow, r.chooseProposalWindow())
 }
+
+func TestFixedDelayOfTheDonorDoesNotShrinkTheWindows(t *testing.T) {
+	settings, env := config.NewDefault().Copy, &host.Environment{Node: config.Node{Site: "target"}}
+	r := &round{
+		Copier: &Copier{env: env, relay: newRelayClient(env, nil, 1)}, transferState: newTransferState(settings, &transferState{}),
+	}
+	initialSize, delay := r.proposalWindow.size, 4*baseTargetLatency
+	next := &chunk{startTime: time.Now().Add(-delay), response: response{header: &readHeader{WaitDuration: delay}}}
+	next.ProposerSite, next.RelaySite, next.ExpectedBytes = "target", "target", initialSize
+	r.changeTransferUsage(next, 1)
+	r.recordTransfer(next, next.startTime.Add(delay+baseTargetLatency/2), nil)
+	require.Greater(t, r.proposalWindow.size, initialSize)
+	require.Greater(t, r.transferWindow.size, initialSize)
+}
