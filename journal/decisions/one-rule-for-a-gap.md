@@ -62,3 +62,20 @@ With 5,000 updates/s and a write transaction of 6 s always open, a dropped slot 
 We took the pacing of repair for the cause, and exempted the first 512 MiB of a resync. The stage accounting then showed 0.5 s of pacing against 28 s of
 waiting for markers and checkpoints, so the exemption was dropped. The gap's rows still travel through localization and repair. Sending them as one
 transaction of the log would let the replicas serve reads throughout, and is the next step if that pause matters.
+
+## What stands in the way
+
+The one-log test on separate hosts, at 7afa18f6, dropped the slot while a batch of a million rows and transactions of 3 to 10 s ran. The goal of
+5 s without regional reads was missed by far. The primary's host was 78 to 87% busy throughout. One run, from the logs and the stage accounting:
+
+| Seconds after the drop | Step | Bound by |
+|---|---|---|
+| 0 to 9 | The new slot; replicas still serve reads | The open transactions |
+| 9 to 15 | The scan of the WAL, which was complete | Not measured |
+| 15 to about 55 | The primary's index merges the gap's rows | Of 32 batches in flight, 23 waited for their marker and 5 to 7 for the index's lock. The feed waited for that lock 38 to 69% of its time. |
+| 55 to 68 | Localization of 1,032,444 keys | Not measured |
+| From 68 on | The range copy, which had not ended at 100 s | Pacing for its first 8 s, under a default `repair.rate` that has since been removed; then its batches in flight, while the primary read 300 MB/s from disk |
+
+The steps run one after another, each over every row of the gap, and repair reads each row again for each replica. Tuning one of them cannot reach the goal, and we
+changed none without a second run. The WAL already names the gap's rows. Reading them once and logging them as one transaction would replace the last three steps by
+ordinary apply and hashing, with no withdrawal of the replicas' positions. It needs a snapshot that is exactly the start of the new slot, and a generation that continues the last.
