@@ -14,6 +14,7 @@ first scrub took twice as long as the load. Three things added up:
 | Part | Decision |
 |---|---|
 | `Apply` | Only queues, under a mutex of its own. The stored cursor is that of the last resolved batch, so a flush waits for no batch. |
+| Batches | A second goroutine resolves them, every 50 ms or 12 MiB, while the feed goes on. |
 | Hashing | On all processors, without a mutex. It is divided by position, not by key, because it needs no state. |
 | Lookups | Claim cache entries under the mutex, read without it, and fill the entries that nobody loaded meanwhile. They are divided by key. An eviction in between repeats the lookup. |
 | Reads | One goroutine tries each page with `RWF_NOWAIT`, starts read-ahead for those that fail, and collects them later, with up to 512 in flight. |
@@ -34,6 +35,7 @@ runs for each batch, or each second.
 | First pass of 19 KB rows, GB/s | 3.7 and 4.1 | 3.3 and 3.9 |
 | Cached updates/s | 635,000 and 712,000, at 1.9 to 2.1 µs | 847,000 and 883,000, at 2.4 µs |
 
+With the second goroutine, which came later, cached updates reached 993,000 and 1,001,000 a second. Until then the decoder stopped during each batch.
 A cached update costs a fifth more processor time, probably because a row has left the processor's cache by the time it is hashed.
 
 What the blind writes gain by themselves, in the same first pass. The table is too small to lose its filters, so the last row reduces their limit 64 times,
