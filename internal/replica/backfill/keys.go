@@ -157,6 +157,7 @@ func (c *Copier) fetchMissingRows(ctx context.Context, conn *pgx.Conn, limits *g
 			return err
 		})
 	for reader := c.newKeyReader(table.tableState, nil); err == nil && len(keys) > 0; {
+		table.hasUnawaitedFetch.Store(true)
 		unpin := limits.pinLatest()
 		rows, count, readErr := reader.readLeadingKeys(ctx, keys)
 		if keys, err = keys[count:], readErr; err == nil && len(rows) > 0 {

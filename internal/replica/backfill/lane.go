@@ -33,7 +33,7 @@ type lane struct {
 	tables []*tableLoad
 }
 
-// tableLoad is one unsettled table during one round. Only stagedChunkCount is shared between goroutines.
+// tableLoad is one unsettled table during one round. Only its atomic fields are shared between goroutines.
 type tableLoad struct {
 	*tableState
 	lane   *lane
@@ -62,6 +62,8 @@ type tableLoad struct {
 	// lastMissingID is the last row of lagproof.copy_missing that a task has taken. fetchCount tasks are running.
 	lastMissingID int64
 	fetchCount    int
+	// hasUnawaitedFetch is true if a task has read the primary since awaitedNumber was set.
+	hasUnawaitedFetch atomic.Bool
 	// failure is the donor's first error for this table. It ends the round for this table only.
 	failure error
 }

@@ -306,9 +306,14 @@ func (r *round) awaitLog(table *tableLoad) {
 	}
 }
 
+// awaitLogAfterFetches needs no further barrier if every recorded key had arrived with its page.
 func (r *round) awaitLogAfterFetches(table *tableLoad) {
-	if table.fetchCount == 0 && table.failure == nil && !slices.Contains(r.fetching, table) {
+	switch {
+	case table.fetchCount > 0 || table.failure != nil || slices.Contains(r.fetching, table):
+	case table.hasUnawaitedFetch.Swap(false):
 		r.awaitLog(table)
+	default:
+		r.awaiting = slices.Insert(r.awaiting, 0, table)
 	}
 }
 
