@@ -44,7 +44,8 @@ that call could yield the other table's rows; verification would report those. I
 the source was idle. A catch-up read takes two calls of the donor and a lookup of each key. That exceeded the target latency at any size, so the windows
 fell to 1 MiB. All local tests of it had had no delay. Now those reads have their own window with three times the target latency, the time before
 another site's first message shrinks no other window, and the donor supplies what the others cannot. With 300 ms to the supplier, 230 MB went from
-30% after 70 s to complete after 10.6 s. The three changes were not measured separately.
+30% after 70 s to complete after 10.6 s. The three changes were not measured separately. Before them, an idle host had also needed 44.9 s
+instead of 21.2 s for a permitted cutover at 120 MB/s, probably for the same reason. That fix also dropped the subtraction of the donor's fixed delay by mistake, which 332e1977 restored.
 
 ## Shards
 

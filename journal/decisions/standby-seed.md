@@ -28,7 +28,7 @@ the primary's agents leave the real primary. The advisory-lock probe therefore c
 
 `TestStandbysArePromotedUnderLoadAndNeedNoRepair` has three standbys under load: one with its own standby, one cascaded and one with paused replay. The
 first command is killed while it waits. At the fork, one transaction is open, two are prepared and a concurrent index build waits. No row is repaired, and the
-cutover loses no write. A second test promotes by hand, as a crash would leave it, and restarts the server and the agent. These ran on PostgreSQL 15.
+cutover loses no write. A second test promotes by hand, as a crash would leave it, and restarts the server and the agent. These ran on PostgreSQL 15 and 18.
 Several shards on one standby, and a role without superuser, were only reasoned. No large seed was timed.
 
 We had put the warning about prepared transactions of other databases into `check`. A standby's `pg_prepared_xacts` is empty, so it follows the promotion.

@@ -77,3 +77,33 @@ trigger cost the source another 10% of its throughput. A trigger function whose 
 
 With those partitions, `start` takes 35 s and the first match another 40 s. For each table, `reconcile_table` takes 12 ms on the source and 8 ms on a replica,
 its `COPY` 14 ms, and reading its definition for the standby's scrub 6 ms. Of each 3 ms call of `list_table_states`, 1.8 ms were a scan of `pg_type`, which is now an index lookup.
+
+## From check to cutover with 20,000 tables
+
+At 63c854af the first match of 20,000 tables took 16 times as long as that of 2,000. These are single runs with one target, both sites with a standby, on three
+cores of a machine with a load average of about 165. Each table has 20 rows and two indexes. The time of a constant statement varied by half between runs.
+
+| Step | 2,000 | 20,000 | Ratio |
+|---|---|---|---|
+| `check` | 6.5 s | 20 s | 3.2 |
+| `start` | 14 s | 78 s | 5.6 |
+| Copy and first match | 23 s | 328 s | 14.2 |
+| The same, processor time of the two agents | 12.4 s | 165 s | 13.3 |
+| The same, of the two leading servers | 39 s | 518 s | 13.1 |
+| `status`; a later `verify` | 0.06 s; 0.08 s | 0.08 s; 0.21 s | |
+| `cutover --dry-run`; `cutover` | 1.1 s; 4.2 s | 11 s; 26 s | 9.3; 6.2 |
+
+All steps to the first match together have a ratio of 9.8, but the copy alone misses the goal of 10.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The query of one table's definition had a recursive union whose estimate, and so its hash table, grew with `pg_type`. The scrub of a standby runs it for each table. | 6 ms a call at 9,000 tables | 0.4 ms a call at 7,000 |
+| The scrub's scheduler compared each waiting table with each running job, up to ten times a second. | 16% of the agent's samples | A lookup, and a pause of 20 times the pass |
+| A loading replica refreshed its schema status every 5 s. | 75 calls of `relink_objects`, 13 s in all | A pause of 30 times the refresh |
+
+With only the first change, the agents' ratio was 24 and the servers' 18, on a busier machine; the other two were not measured separately. We had expected
+sequential scans of a catalog for each table, and the plans of all statements over 150 ms showed only that of `pg_opclass`, whose size is constant.
+
+What remains is work that visits every table each second, for as long as the copy lasts. The catalog probe of each checkpoint took 132 s in 437 calls on the source,
+and the comparison of a checkpoint a fifth of the replica agent's samples. The probe continues under any writes. It is what detects DDL that bypasses the event
+triggers, so the next step is a checkpoint interval that follows the size of the catalog; `status` would have to know that interval.
