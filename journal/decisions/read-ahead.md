@@ -44,6 +44,9 @@ busy machine, single runs. A preloaded library switched the kernel's own read-ah
 
 The plain SQL of the runs without it had 19.8 and 24.1 at best. From about 20,000 changes/s the four cores are the limit, and the second lookup of each page then costs time.
 
+That table has the first rule. The stricter one samples twice as many lookups before it reads anything, about 0.4 s of these runs of 2.5 s at 1 ms. Its three runs reached 0.78, 0.83 and 0.68
+times the best SQL at 1 ms, and 0.74, 0.60 and 0.69 on the disk, so **the goal of 0.8 is not shown**. The next measurement needs more cores and a run long enough to hide that start.
+
 The first runs had the kernel's read-ahead on and no delay, because the test servers get an empty environment. They showed 0.4 to 0.8 times the best SQL.
 
 ## Limits
