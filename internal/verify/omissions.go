@@ -49,6 +49,8 @@ func FetchOmissions(
 			omissions = append(omissions, unknown)
 		}
 	}
+	indexResults := make(chan []rpc.Result[[]scrub.IndexFinding], 1)
+	go func() { indexResults <- scrub.UncheckedIndexesEndpoint.CallAll(ctx, client, agents, struct{}{}) }()
 	for _, result := range omissionsEndpoint.CallAll(ctx, client, agents, rpc.Empty{}) {
 		if result.Err != nil {
 			addUnknown(result.Node)
@@ -58,7 +60,7 @@ func FetchOmissions(
 			omissions = append(omissions, omission)
 		}
 	}
-	for _, result := range scrub.UncheckedIndexesEndpoint.CallAll(ctx, client, agents, struct{}{}) {
+	for _, result := range <-indexResults {
 		if result.Err != nil {
 			addUnknown(result.Node)
 		}
