@@ -9,8 +9,10 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 |---|---|---|
 | [adoption](decisions/adoption.md) | Adopting a seeded target | |
 | [apply-without-cliffs](decisions/apply-without-cliffs.md) | Apply without cliffs | |
+| [batch-growth](decisions/batch-growth.md) | The size of a batch during a backlog and under an old snapshot | |
 | [bottleneck-diagnosis](decisions/bottleneck-diagnosis.md) | Naming the bottleneck | |
-| [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) | The initial copy as one pipeline | |
+| [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) | The initial copy as one pipeline | Partly replaced by [relay-on-every-target](decisions/relay-on-every-target.md) |
+| [cache-warming](decisions/cache-warming.md) | Warming the target's cache | |
 | [capacity-check](decisions/capacity-check.md) | Checking connections, slots and versions | |
 | [capacity-verdict](decisions/capacity-verdict.md) | The capacity verdict of check | |
 | [capture-readers](decisions/capture-readers.md) | Which readers capture uses | |
@@ -18,6 +20,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [certificate-revocation](decisions/certificate-revocation.md) | Revoking a reissued certificate | |
 | [configuration-errors](decisions/configuration-errors.md) | Line numbers in configuration errors | |
 | [coordinator](decisions/coordinator.md) | Coordinator: embedded etcd behind the node RPC | |
+| [copy-across-ddl-and-lost-snapshots](decisions/copy-across-ddl-and-lost-snapshots.md) | The initial copy across DDL and lost snapshots | |
 | [copy-identity](decisions/copy-identity.md) | Checking a database's identity on every connection | |
 | [copy-relay](decisions/copy-relay.md) | Sending bulk data out of the source site once | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
 | [copy-time-estimate](decisions/copy-time-estimate.md) | The time left of a copy | |
@@ -26,6 +29,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [dashboard-source](decisions/dashboard-source.md) | The dashboard asks the nodes itself | |
 | [dashboard](decisions/dashboard.md) | Dashboard and cluster metrics | |
 | [ddl-replication](decisions/ddl-replication.md) | Replicating DDL | |
+| [dense-differences](decisions/dense-differences.md) | Dense differences | |
 | [digest-index](decisions/digest-index.md) | The digest index | |
 | [digest-lineage](decisions/digest-lineage.md) | Digests that survive ADD COLUMN and RENAME | |
 | [epoch-fence](decisions/epoch-fence.md) | Epoch fence | Partly replaced by [fence-shortcut](decisions/fence-shortcut.md) |
@@ -38,9 +42,12 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [gateway-server-choice](decisions/gateway-server-choice.md) | Gateway: choosing the server | |
 | [gateway-session-state](decisions/gateway-session-state.md) | Gateway: session state under transaction pooling | Replaced by [gateway-pool-modes](decisions/gateway-pool-modes.md) |
 | [gateway-transaction-mode-cost](decisions/gateway-transaction-mode-cost.md) | The cost of a change of client in transaction mode | |
+| [hashing-beside-the-copy](decisions/hashing-beside-the-copy.md) | Hashing beside the initial copy | |
 | [health-check](decisions/health-check.md) | Permanent errors and /healthz | |
-| [index-build-and-slot](decisions/index-build-and-slot.md) | An index build and the replica's slot | |
+| [index-build-and-slot](decisions/index-build-and-slot.md) | An index build and the replica's slot | Partly replaced by [index-builds-beside-apply](decisions/index-builds-beside-apply.md) |
+| [index-builds-beside-apply](decisions/index-builds-beside-apply.md) | Index builds beside apply | |
 | [index-check-miss-rate](decisions/index-check-miss-rate.md) | The index check repeats amcheck until a miss is improbable | |
+| [index-concurrency](decisions/index-concurrency.md) | The feed and the scrub beside each other in the digest index | |
 | [initial-copy](decisions/initial-copy.md) | Merging chunks with the log during the initial copy | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
 | [lag-behind-the-primary](decisions/lag-behind-the-primary.md) | Lag includes capture | |
 | [limits-of-the-design](decisions/limits-of-the-design.md) | Six faults that remain by design | |
@@ -49,13 +56,16 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [log-relay](decisions/log-relay.md) | Sending the log out of the primary's site once | |
 | [log-retention-and-xids](decisions/log-retention-and-xids.md) | Retention and transaction IDs at the design rate | |
 | [log-store-takeover](decisions/log-store-takeover.md) | Log store takeover without assigning a position twice | |
-| [mismatch-localization](decisions/mismatch-localization.md) | Localizing a mismatch | |
+| [mismatch-localization](decisions/mismatch-localization.md) | Localizing a mismatch | Partly replaced by [dense-differences](decisions/dense-differences.md) |
 | [multiset-hash-trees](decisions/multiset-hash-trees.md) | Additive hash trees | |
 | [narrowed-promises](decisions/narrowed-promises.md) | Where the manual of fe3df62 narrowed a promise | |
 | [no-ddl-without-a-slot](decisions/no-ddl-without-a-slot.md) | No DDL commits without a valid slot | |
 | [node-rpc](decisions/node-rpc.md) | Calls between nodes | |
 | [one-protocol-version](decisions/one-protocol-version.md) | One protocol version on all nodes | |
+| [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) | One rule for a gap | |
 | [pacing-and-queues](decisions/pacing-and-queues.md) | Pacing an application whose requests queue | |
+| [read-ahead](decisions/read-ahead.md) | Reading pages ahead of the applier | |
+| [relay-on-every-target](decisions/relay-on-every-target.md) | Every target relays | |
 | [staged-hold](decisions/staged-hold.md) | Holding long and overlapping transactions first | |
 | [cutover-hooks](decisions/cutover-hooks.md) | Where a pooler's hooks run | |
 | [pacing-with-many-connections](decisions/pacing-with-many-connections.md) | Pacing and polling at 9,000 connections | |
@@ -72,7 +82,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [repair-at-a-marker](decisions/repair-at-a-marker.md) | Repairing rows that keep changing | |
 | [resent-rows](decisions/resent-rows.md) | Rows that DDL stores without logical changes | |
 | [restore-to-a-recovery-target](decisions/restore-to-a-recovery-target.md) | A restore to a recovery target waits for the operator | |
-| [resync-evidence](decisions/resync-evidence.md) | What a resync may accept | |
+| [resync-evidence](decisions/resync-evidence.md) | What a resync may accept | Partly replaced by [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) |
 | [role-synchronization](decisions/role-synchronization.md) | Roles and database properties | |
 | [rolling-upgrade](decisions/rolling-upgrade.md) | Upgrading a running migration | Partly replaced by [one-protocol-version](decisions/one-protocol-version.md) |
 | [rows-that-a-replica-rejects](decisions/rows-that-a-replica-rejects.md) | Rows that the primary accepts and a replica rejects | |
@@ -85,10 +95,12 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [slot-restart](decisions/slot-restart.md) | Restarting a replica's hasher at peak load | Partly replaced by [capture-readers](decisions/capture-readers.md) |
 | [slots-on-standbys](decisions/slots-on-standbys.md) | A failover keeps the slots | |
 | [stage-accounting](decisions/stage-accounting.md) | Stage accounting | |
+| [standby-seed](decisions/standby-seed.md) | Adopting a physical standby | |
 | [statements-without-a-trigger](decisions/statements-without-a-trigger.md) | Large objects, role changes and EXPLAIN ANALYZE pass the fence | |
 | [stopping-sequences](decisions/stopping-sequences.md) | Stopping sequences on the old primary | |
 | [storage-evidence-for-cutover](decisions/storage-evidence-for-cutover.md) | What a cutover needs to know about the target's storage | |
 | [streamed-subtransactions](decisions/streamed-subtransactions.md) | Aborted subtransactions in streamed transactions | |
+| [subleaves](decisions/subleaves.md) | Leaves that follow a table's size | |
 | [table-locks](decisions/table-locks.md) | Locking a saturated table | |
 | [user-code-check-under-locks](decisions/user-code-check-under-locks.md) | Repair checks for user code under locks | |
 | [user-code](decisions/user-code.md) | Running a table's functions | |
@@ -97,6 +109,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 
 | Record | Subject | State |
 |---|---|---|
+| [backlog-rate](measurements/backlog-rate.md) | What limits a backlog of one-row transactions | |
 | [baseline](measurements/baseline.md) | Baseline: v0.1.0 | |
 | [bulk-copy](measurements/bulk-copy.md) | What the copy's pipeline gained, and what is left | |
 | [fault-check-of-the-redesigns](measurements/fault-check-of-the-redesigns.md) | The redesigned paths under load and faults | |
@@ -106,6 +119,8 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [gateway-throughput](measurements/gateway-throughput.md) | Gateway throughput | |
 | [many-tables](measurements/many-tables.md) | Draining thousands of tables | |
 | [one-log-after-the-first-redesigns](measurements/one-log-after-the-first-redesigns.md) | The one-log test after the first redesigns | |
+| [one-log-with-hashing-beside-the-load](measurements/one-log-with-hashing-beside-the-load.md) | The one-log test with hashing beside the load | |
+| [pgcopydb](measurements/pgcopydb.md) | The comparison with pgcopydb | |
 | [rare-races](measurements/rare-races.md) | Finding rare races before CI does | |
 | [review-of-loosened-tests](measurements/review-of-loosened-tests.md) | Three groups of tests that were loosened or failed by chance | |
 | [scale-test](measurements/scale-test.md) | The scale test | |
