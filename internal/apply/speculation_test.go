@@ -10,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 const previewXID = 7
@@ -130,4 +131,15 @@ func TestOnlyTheLogDecidesWhatASpeculationCommits(t *testing.T) {
 		require.Equal(t, testCase.expectedItems, g.readItems(), name)
 		require.Equal(t, testCase.expectedEarlyCount, earlyCount, name)
 	}
+}
+
+func TestCopyThatIsBeingLoadedWritesNothingEarly(t *testing.T) {
+	t.Parallel()
+	g := newTarget(t)
+	g.options.Start.State = control.StateCopying
+	require.NoError(t, apply.Run(t.Context(), g.options, func(ctx context.Context, pipeline *apply.Pipeline) error {
+		preview := &fixedPreview{chunks: [][]change.Change{{insertItem("1", "a")}}}
+		require.ErrorContains(t, pipeline.Speculate(ctx, preview), string(control.StateCopying))
+		return nil
+	}))
 }

@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/topology"
 )
 
 // A row of 20 kB is large in the log and small in the WAL, so 1,000 of them make a large transaction quickly.
@@ -126,7 +127,15 @@ func TestLargeTransactionSurvivesFaultsBeforeItsCommit(t *testing.T) {
 	t.Parallel()
 	c := startLargeCluster(t, 1)
 	target := c.targets[0]
+	var open *largeTransaction
 	for name, injectFault := range map[string]func(){
+		"a cutover attempt": func() {
+			c.UpdateTopology(func(state *topology.State) {
+				state.Cutover = topology.Cutover{Phase: topology.CutoverPreparing, TargetSite: target.env.Node.Site, Attempt: 1}
+			})
+			require.Eventually(t, func() bool { return open.readWriterXID(target) == "" }, 30*time.Second, 20*time.Millisecond)
+			c.UpdateTopology(func(state *topology.State) { state.Cutover = topology.Cutover{Attempt: 1} })
+		},
 		"a lock request on the replica": func() {
 			pgtest.Exec(t, target.DSN(), "BEGIN; SET LOCAL lock_timeout = '1min'; LOCK invoice IN SHARE MODE; COMMIT")
 		},
@@ -137,7 +146,7 @@ func TestLargeTransactionSurvivesFaultsBeforeItsCommit(t *testing.T) {
 		},
 	} {
 		t.Log(name)
-		open := c.beginLargeTransaction("invoice")
+		open = c.beginLargeTransaction("invoice")
 		open.updateRows(1)
 		open.waitForWriters(true)
 		injectFault()

@@ -142,7 +142,8 @@ for that fraction of the WAL, which explains why the longer stretches above were
 The call runs on the replication connection, as a binary `COPY`, so that the same session and slot can continue as a walsender if no successor exists. It was first
 `pg_logical_slot_get_binary_changes`, after which the walsender started at once. With a full chain every last reader would then have run as a walsender, and a copy of its advanced
 slot would have started beyond its last commit. It now peeks, and waits for a successor or for the decoder. A stretch that would read more than 512 MiB, as with
-sparse records and long transactions, stays a walsender for the reasons above, so the figures for a downtime are unchanged.
+sparse records and long transactions, stays a walsender for the reasons above. After a downtime of 150 s at 80,000 transactions/s, with those, the final chain read 354,000/s at 9.1 µs on four saturated cores, against
+227,000/s at 4.5 µs for one walsender. Its first 3 s were no faster than one walsender, because the first stretch must span a record.
 
 ## Positioning a copy in one pass
 
