@@ -54,7 +54,21 @@ and cannot precede the checkpoints in between. Hashing early would thus save abo
 
 `batch_delays_replicas.sh` gave **0.29** in one run on a 32-core host, against 2.0 before. On four cores, which its three replicas saturate, it gave 1.39 against 3.65.
 
-TABLE
+The time to the next verdict over the source's time, with a million rows and one replica, in three alternating runs. Every process shared four cores of a busy machine, so these
+are upper bounds. The later build also has the digest index's parallel hashing. A checksum of the rows matched after each run.
+
+| Transaction | 9ef99f54 | With previews |
+|---|---|---|
+| Insert | 2.40, 2.26, 1.85 | 1.63, 0.55, 0.85 |
+| Update of consecutive keys | 2.35, 2.80, 2.38 | 1.15, 0.75, 0.81 |
+| Update of random keys | 2.16, 1.88, 1.77 | 0.61, 0.49, 0.49 |
+| Insert of 16,666 rows of 19 kB, whose generation is slow | 0.43, 0.31, 0.29 | 0.21, 0.11, 0.13 |
+| Delete | 4.42, 5.68, 4.37 | 2.39, 2.15, 2.58 |
+| Four updates in undecoded WAL, from the start of the stores | 2.38, 2.40, 2.61 | 1.99, 2.30, 2.38 |
+| The same directly after another large update, which the slot must read again | 3.91, 2.90, 2.64 | 2.80, 2.75, 3.10 |
+
+The slowest short transaction during each took 0.3 to 1.0 s to become visible before, and 0.2 to 1.2 s after. A transaction with 3 GB of row text left each agent below 700 MB, and delayed a short one by 1.6 s.
+The first version, which wrote each chunk as a statement of its own, gave 0.69 for the insert and 0.99 for the update.
 
 ## What stands in the way
 
