@@ -113,8 +113,8 @@ func measureIncidentDetection(b *testing.B, cluster *harness.Cluster) (damagedBy
 	const condition = " WHERE id % 10 = 0 AND scan_count = 0"
 	dsn := cluster.GetDSN(0, corruptedSite)
 	damagedBytes = pgtest.QueryValue[float64](b, dsn, "SELECT sum(octet_length(shipment::text))::float8 FROM shipment"+condition)
-	// The load corrects a few of the rows before a checkpoint sees them.
-	minRowCount := pgtest.QueryValue[int](b, dsn, "SELECT count(*) * 995 / 1000 FROM shipment"+condition)
+	// The ranges of so many rows are all reported at once, with an estimated count.
+	minRowCount := pgtest.QueryValue[int](b, dsn, "SELECT count(*) * 3 / 4 FROM shipment"+condition)
 	delay := measureDetection(b, cluster, "LOCK shipment IN EXCLUSIVE MODE; UPDATE shipment SET weight_kg = weight_kg + 1"+condition, 0, minRowCount)
 	b.ReportMetric(delay.Seconds(), "incident-detection-s")
 	return damagedBytes
