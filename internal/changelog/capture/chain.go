@@ -51,7 +51,8 @@ func (s *Stream) readChain(ctx context.Context, messages *decoder, firstCopyTime
 	c.workers.Go(func() { fail(wrapCopyError(c.advancePermanentSlot(ctx))) })
 	for head := first; ; {
 		if err := c.decodeStretch(ctx, head, messages); err != nil {
-			if head.kind != permanentWalSender {
+			// A reader on a replica can end at a streamed commit without changes, which its successor need not repeat.
+			if head.kind != permanentWalSender || errors.Is(err, errStretchEnded) {
 				err = wrapCopyError(err)
 			}
 			return cmp.Or(context.Cause(ctx), err)

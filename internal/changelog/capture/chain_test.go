@@ -416,3 +416,15 @@ func TestConfirmedCopyNeedsOneAdvanceUnlessItCouldCountAsAStandby(t *testing.T) 
 	pgtest.Exec(t, source.DSN(), "SELECT pg_reload_conf()")
 	require.Eventually(t, func() bool { return !mayConfirmCopy() }, testTimeout, 10*time.Millisecond)
 }
+
+// The server streams a transaction on unpublished tables as empty blocks and a commit, at which the decoder cannot change readers.
+func TestReplicaStreamPassesAnEmptyStreamedTransactionAtTheEndOfAStretch(t *testing.T) {
+	t.Parallel()
+	source := startSource(t)
+	pgtest.Exec(t, source.DSN(), "CREATE SCHEMA private; CREATE TABLE private.scratch AS SELECT generate_series(1, 700000)")
+	pgtest.Exec(t, source.DSN(), "INSERT INTO item VALUES (1)")
+	reader := source.startReader(t, source.start, func(stream *Stream) {
+		stream.options.IsReplica, stream.tuning.minStretchSize = true, 8<<20
+	})
+	require.Equal(t, []string{"I item t1 n"}, reader.describeToBarrier(t))
+}

@@ -39,7 +39,7 @@ type reader struct {
 	endLSN   atomic.Uint64
 	endMutex sync.Mutex
 	hasEnded bool
-	// endsAtStreamCommit is set on a replica, whose transactions are never empty and may all be streamed. The next reader
+	// endsAtStreamCommit is set on a replica, whose transactions are rarely empty and may all be streamed. The next reader
 	// might not repeat an empty one.
 	endsAtStreamCommit bool
 	// position is the end of the WAL that the server has decoded for this reader.
