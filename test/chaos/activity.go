@@ -26,6 +26,7 @@ const (
 	activityLargeTransactions           = "large transactions"
 	activityOccasionalLargeTransactions = "occasional large transactions"
 	activityIndexBuilds                 = "index builds"
+	activityShortCharges                = "short transactions on charges"
 	activityChargeUpdates               = "updates of charges"
 )
 
@@ -39,6 +40,7 @@ var activityStarters = map[string]func(*activityClients){
 	activityLargeTransactions:           (*activityClients).startLargeTransactions,
 	activityOccasionalLargeTransactions: (*activityClients).startOccasionalLargeTransactions,
 	activityIndexBuilds:                 (*activityClients).startIndexBuilds,
+	activityShortCharges:                (*activityClients).startShortCharges,
 	activityChargeUpdates:               (*activityClients).startChargeUpdates,
 }
 

@@ -27,6 +27,7 @@ var intactNotePattern = regexp.MustCompile(`"note-[0-9a-f]{32}"`)
 // gapWrites run while the primary's slot has no reader.
 const gapWrites = `DELETE FROM charge WHERE id IN (SELECT id FROM charge WHERE random() < 0.01);
 	UPDATE charge SET amount = amount + 1 WHERE random() < 0.2;
+	UPDATE charge SET note = reverse(note) WHERE id % 500 = 0;
 	UPDATE charge SET id = nextval('charge_number') WHERE random() < 0.01;
 	DELETE FROM charge_log WHERE random() < 0.5; INSERT INTO charge_log SELECT n / 2, 1 FROM generate_series(1, 50) AS n`
 
@@ -58,9 +59,15 @@ func generateGapSchedule(seed uint64) schedule {
 			interruption: generateInterruption(random, primarySite, random.IntN(4) == 0),
 		}
 		planned.interruption.delay = chooseDuration(random, 3*time.Second)
-		plan.steps = append(plan.steps, step{gap: planned, waitsForMatch: true})
+		plan.steps = append(plan.steps, step{activity: activityShortCharges, gap: planned, waitsForMatch: true})
 	}
 	return plan
+}
+
+// startShortCharges also updates rows without their TOAST values, which a gap has changed.
+func (a *activityClients) startShortCharges() {
+	a.repeatStatements(20*time.Millisecond, a.shard.Gateway, shortCharges...)
+	a.repeatStatements(50*time.Millisecond, a.shard.Gateway, "UPDATE charge SET amount = amount + 1 WHERE id = (SELECT choose_charge() / 500 * 500)")
 }
 
 func (r *run) runGap(ctx context.Context, planned gap) error {

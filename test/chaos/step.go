@@ -51,9 +51,6 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 	if planned.damage != nil {
 		return r.runDamageStep(ctx, *planned.damage)
 	}
-	if planned.gap != nil {
-		return r.runGap(ctx, *planned.gap)
-	}
 	if planned.primaryRestore != nil {
 		return r.restorePrimary(ctx, *planned.primaryRestore)
 	}
@@ -62,6 +59,9 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 	}
 	if planned.activity != "" {
 		defer r.startActivity(ctx, planned.activity)()
+	}
+	if planned.gap != nil {
+		return r.runGap(ctx, *planned.gap)
 	}
 	if planned.massCorruption != "" {
 		return r.runMassCorruption(ctx, planned)
