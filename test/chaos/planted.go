@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ const (
 	plantedSeedCount = 5
 	// plantedRecoveryTimeout is short, because a cluster with a planted bug may never match.
 	plantedRecoveryTimeout = 20 * time.Second
+	falseMatchText         = "reported a match"
 )
 
 // plantedBug is an edit of the product's source that breaks one promise.
@@ -31,8 +33,8 @@ type plantedBug struct {
 	edit        harness.SourceEdit
 	// furtherEdits disable what would otherwise catch the bug.
 	furtherEdits []harness.SourceEdit
-	// keepsVerdicts requires that every verdict is true in spite of the bug.
-	keepsVerdicts bool
+	// requiredText is in the violation that detects the bug, and forbiddenText, if set, in no violation.
+	requiredText, forbiddenText string
 }
 
 func (b plantedBug) listEdits() []harness.SourceEdit {
@@ -106,11 +108,11 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		family: "divergence", promise: checker.PromisePrefix, description: "the copy's reader misses rows, which must never give a match",
-		edit: missedRowEdit, keepsVerdicts: true,
+		edit: missedRowEdit, forbiddenText: falseMatchText,
 	},
 	{
 		family: "divergence", promise: checker.PromiseVerdicts, description: "the primary's digests trust a read that has missed rows",
-		edit: missedRowEdit, furtherEdits: []harness.SourceEdit{{
+		edit: missedRowEdit, requiredText: falseMatchText, furtherEdits: []harness.SourceEdit{{
 			File: "internal/verify/scrub/copy_read.go",
 			Old:  "storedCount != int64(r.chunk.GetRowCount())", New: "storedCount < 0",
 		}},
@@ -142,9 +144,10 @@ var plantedBugs = []plantedBug{
 	},
 }
 
+// missedRowEdit omits a row from each chunk of table charge, whose rows have 118 bytes.
 var missedRowEdit = harness.SourceEdit{
 	File: "internal/replica/backfill/donor_read.go", Old: "	w.hashRow(row)\n",
-	New: "if w.byteCount/200 == 50 && len(row) > 100 && len(row) < 200 {\nw.byteCount += 200\nreturn len(row), nil\n}\nw.hashRow(row)\n",
+	New: "if w.byteCount/200 == 50 && len(row) == 118 {\nw.byteCount += 200\nreturn len(row), nil\n}\nw.hashRow(row)\n",
 }
 
 func newUpdateLoss(readerKind string) harness.SourceEdit {
@@ -192,12 +195,12 @@ func (b plantedBug) requireDetection(ctx context.Context) error {
 			return err
 		}
 		for _, violation := range outcome.Violations {
-			if b.keepsVerdicts && violation.Promise == checker.PromiseVerdicts {
+			if b.forbiddenText != "" && strings.Contains(violation.Description, b.forbiddenText) {
 				return fmt.Errorf("%s: with seed %d: %s", b.description, seed, violation.Description)
 			}
 		}
 		for _, violation := range outcome.Violations {
-			if violation.Promise == b.promise {
+			if violation.Promise == b.promise && strings.Contains(violation.Description, b.requiredText) {
 				fmt.Printf("%s: %s\n  detected with seed %d: %s\n",
 					b.promise, b.description, seed, violation.Description)
 				return nil
