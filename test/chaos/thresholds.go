@@ -19,6 +19,7 @@ var loweredThresholds = []harness.SourceEdit{
 	{File: "internal/verify/localize/ranges.go", Old: "maxRemainingKeys = 500", New: "maxRemainingKeys = 50"},
 	{File: "internal/repair/ranges.go", Old: "maxSliceKeys = 1 << 17", New: "maxSliceKeys = 1 << 11"},
 	{File: "internal/replica/backfill/lane.go", Old: "minToastLaneSize = 16 << 20", New: "minToastLaneSize = 64 << 10"},
+	{File: "internal/replica/backfill/state.go", Old: "minResumedBytes = 16 << 20", New: "minResumedBytes = 8 << 10"},
 	{File: "internal/verify/scrub/copy_share.go", Old: "SizeBytes > foregroundChunkSize", New: "SizeBytes > 64<<10"},
 }
 
