@@ -27,6 +27,7 @@ const (
 	activityOccasionalLargeTransactions = "occasional large transactions"
 	activityIndexBuilds                 = "index builds"
 	activityShortCharges                = "short transactions on charges"
+	activitySlowTransactions            = "slow transactions"
 	activityChargeUpdates               = "updates of charges"
 )
 
@@ -41,6 +42,7 @@ var activityStarters = map[string]func(*activityClients){
 	activityOccasionalLargeTransactions: (*activityClients).startOccasionalLargeTransactions,
 	activityIndexBuilds:                 (*activityClients).startIndexBuilds,
 	activityShortCharges:                (*activityClients).startShortCharges,
+	activitySlowTransactions:            (*activityClients).startSlowTransactions,
 	activityChargeUpdates:               (*activityClients).startChargeUpdates,
 }
 

@@ -105,12 +105,12 @@ func (r *run) acceptUnprovenRows(ctx context.Context) {
 	}
 }
 
-func (r *run) runCutover(ctx context.Context, timeout time.Duration) harness.Result {
+func (r *run) runCutover(ctx context.Context, timeout time.Duration, flags ...string) harness.Result {
 	r.acceptHistorySlot(ctx)
 	r.acceptUnprovenRows(ctx)
 	cutover := history.Cutover{TargetSite: r.getCutoverTarget(), StartedAt: time.Now()}
 	r.logf("cutover to %s", cutover.TargetSite)
-	result := r.runCommand(ctx, "cutover", "--to", cutover.TargetSite, "--timeout", timeout.String())
+	result := r.runCommand(ctx, append([]string{"cutover", "--to", cutover.TargetSite, "--timeout", timeout.String()}, flags...)...)
 	cutover.ExitStatus, cutover.FinishedAt = result.ExitStatus, time.Now()
 	r.logf("cutover exited with status %d: %q", result.ExitStatus, strings.TrimSpace(result.Stderr+result.Stdout))
 	r.updateHistory(func(h *history.History) { h.Cutovers = append(h.Cutovers, cutover) })

@@ -35,7 +35,11 @@ const (
 	actionMatchDuringOpenTransaction = "match during an open transaction"
 	actionCompareIndexes             = "compare indexes"
 	actionCutoverAfterIndexBuild     = "cutover after an index build"
-	actionCorruptLoad                = "corrupt a loading replica"
+	actionRehearse                   = "rehearse"
+	actionRequiredRehearsal          = "required rehearsal"
+	// actionLongCutover leaves time for the drain of long transactions.
+	actionLongCutover = "long cutover"
+	actionCorruptLoad = "corrupt a loading replica"
 )
 
 // Roles of the node that a fault hits.

@@ -41,6 +41,7 @@ var requiredActions = map[string]func(*run, context.Context) error{
 	actionMatchDuringOpenTransaction: (*run).matchDuringOpenTransaction,
 	actionCompareIndexes:             (*run).waitForEqualIndexes,
 	actionCutoverAfterIndexBuild:     (*run).cutOverAfterIndexBuild,
+	actionRequiredRehearsal:          (*run).requireRehearsal,
 	actionCorruptLoad:                (*run).corruptLoad,
 	actionRollback: func(r *run, ctx context.Context) error {
 		return errors.Join(r.requireCutover(ctx), r.requireCutover(ctx))
@@ -92,11 +93,15 @@ func (r *run) runStep(ctx context.Context, planned step) error {
 			r.corruptReplica(ctx)
 		case actionCutover:
 			r.runCutover(ctx, actionTimeout)
+		case actionLongCutover:
+			r.runCutover(ctx, stagedCutoverTimeout)
+		case actionRehearse:
+			r.rehearseCutover(ctx, stagedCutoverTimeout)
 		default:
 			group.Go(func() error { return requiredActions[planned.action](r, ctx) })
 		}
 	}
-	if err := group.Wait(); err != nil || planned.action != actionCutover {
+	if err := group.Wait(); err != nil || planned.action != actionCutover && planned.action != actionLongCutover {
 		return err
 	}
 	err := r.runDev(ctx, "fault", "heal")

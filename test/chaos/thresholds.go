@@ -15,6 +15,7 @@ var loweredThresholds = []harness.SourceEdit{
 	{File: "internal/changelog/capture/spool_set.go", Old: "largeTransactionSize = 16 << 20", New: "largeTransactionSize = 64 << 10"},
 	{File: "internal/schema/ddl/pending_indexes.go", Old: "minPendingBytes = 32 << 20", New: "minPendingBytes = 1"},
 	{File: "internal/verify/digestindex/blind_write.go", Old: "defaultMinBlindKeyCount = 500_000", New: "defaultMinBlindKeyCount = 100"},
+	{File: "internal/verify/digestindex/leaves.go", Old: "defaultSplitRowCount = 4096", New: "defaultSplitRowCount = 3"},
 	{File: "internal/verify/localize/ranges.go", Old: "MaxListedKeys = 20_000", New: "MaxListedKeys = 1000"},
 	{File: "internal/verify/localize/ranges.go", Old: "maxRemainingKeys = 500", New: "maxRemainingKeys = 50"},
 	{File: "internal/repair/ranges.go", Old: "maxSliceKeys = 1 << 17", New: "maxSliceKeys = 1 << 11"},
