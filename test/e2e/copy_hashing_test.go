@@ -63,6 +63,7 @@ func TestTargetReadsItsRowsBackBesideTheLoad(t *testing.T) {
 	requireProvedCopies(t, cluster)
 	cluster.RequireMatch()
 	require.NotContains(t, cluster.MustRun("report").Stdout, `"scrub_proves": "load"`)
+	require.NotContains(t, cluster.ReadLog("cloud-b-0"), "must read whole rows")
 }
 
 func TestRowsThatMoveOrAreRewrittenDuringTheCopyAreHashedOnce(t *testing.T) {

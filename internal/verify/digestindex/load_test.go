@@ -76,6 +76,13 @@ func TestKeyPassFindsTheRowThatWasInsertedBehindTheReadBack(t *testing.T) {
 	require.Equal(t, reference.sealCheckpoint().Root, checkpoint.Root)
 	require.Zero(t, f.getTable(table).CorrectionCount)
 
+	require.NoError(t, f.index.BeginPass(id))
+	scan, chunk, err := f.beginScan(table, f.getPosition())
+	require.NoError(t, err)
+	require.NoError(t, chunk.AddKey(newValues("1")))
+	require.ErrorContains(t, scan.MergePages(chunk, PageRange{End: 1}, 0), "must read whole rows")
+	scan.Close()
+
 	f.scrubTable(table, rows...)
 	require.False(t, f.sealCheckpoint().ProvesOnlyLoad)
 }

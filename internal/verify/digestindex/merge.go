@@ -26,6 +26,11 @@ func (s *Scan) MergeTuples(chunk *Chunk, tuples snapshot.Range, unreadablePageCo
 	if err != nil {
 		return err
 	}
+	isKeyOnly := func(stored storedRow) bool { return stored.isKeyOnly }
+	if !current.Gap.IsOpen() && !current.Pass.ReadsKeysOnly && slices.ContainsFunc(chunk.rows, isKeyOnly) {
+		return fmt.Errorf("pass %d of table %s must read whole rows, but a chunk has only keys",
+			current.Pass.Number, current.Catalog.Name)
+	}
 	isBlind := !current.IsBuilt && !current.IsKeyless() && !current.Gap.IsOpen() && !current.Pass.ReadsKeysOnly &&
 		current.KeyCount >= x.minBlindKeyCount
 	fetchedLookups := chunk.lookups

@@ -17,7 +17,7 @@ var errUnreadablePages = errors.New("unreadable pages prevent its first complete
 // tableScrubber runs one job.
 type tableScrubber struct {
 	*scheduler
-	// The TableState of table is that at the start of the job.
+	// The TableState of table is that at the start of the job, apart from the Pass of a table with a key.
 	table        digestindex.Table
 	isBackground bool
 	// rowsPerPage is that of the last chunk, rounded up, or 0 before the first.
@@ -69,6 +69,7 @@ func (s *tableScrubber) readKeyedTable(ctx context.Context, requiredPass uint32)
 	}
 	table, err := s.index.GetTable(s.table.ID)
 	if err == nil {
+		s.table.Pass = table.Pass
 		err = s.readPendingPages(ctx, table)
 	}
 	if err == nil && isShareable(table) {
