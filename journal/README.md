@@ -50,6 +50,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [index-concurrency](decisions/index-concurrency.md) | The feed and the scrub beside each other in the digest index | |
 | [initial-copy](decisions/initial-copy.md) | Merging chunks with the log during the initial copy | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
 | [lag-behind-the-primary](decisions/lag-behind-the-primary.md) | Lag includes capture | |
+| [large-transactions](decisions/large-transactions.md) | Large transactions before their commit | |
 | [limits-of-the-design](decisions/limits-of-the-design.md) | Six faults that remain by design | |
 | [local-cluster](decisions/local-cluster.md) | The local cluster | |
 | [log-block-delay](decisions/log-block-delay.md) | How long a change waits for its block | |
@@ -112,6 +113,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [backlog-rate](measurements/backlog-rate.md) | What limits a backlog of one-row transactions | |
 | [baseline](measurements/baseline.md) | Baseline: v0.1.0 | |
 | [bulk-copy](measurements/bulk-copy.md) | What the copy's pipeline gained, and what is left | |
+| [fault-check-of-large-data-paths](measurements/fault-check-of-large-data-paths.md) | Large transactions, index builds, gaps and range repair under load and faults | |
 | [fault-check-of-the-redesigns](measurements/fault-check-of-the-redesigns.md) | The redesigned paths under load and faults | |
 | [chaos-test](measurements/chaos-test.md) | The chaos test | |
 | [complete-benchmark-run](measurements/complete-benchmark-run.md) | Running every benchmark in one command | |

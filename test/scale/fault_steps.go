@@ -81,10 +81,7 @@ func observeHeal(ctx context.Context, p *plan, result *stepResult) error {
 			isProven := shard.VerifiedPosition >= healed.Shards[index].Position
 			result.ShardSeconds.recordFirst(shard.Name, healTime, isProven)
 			for _, replica := range shard.Copies {
-				// A copy also shows this state until it has read a new partition, but then keeps its last scrub.
-				readsNewTable := replica.State == status.StateRebuilding && !replica.ScrubbedAt.IsZero() &&
-					p.Terminals != nil && slices.Contains(p.Terminals.Jobs, "partitions")
-				if replica.State != status.StateStreaming && replica.State != status.StateUnreachable && !readsNewTable {
+				if replica.State != status.StateStreaming && replica.State != status.StateUnreachable {
 					recopyErr = fmt.Errorf("node %s was in state %s during the drain", replica.Node, replica.State)
 				}
 			}

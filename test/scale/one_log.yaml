@@ -1,4 +1,5 @@
-# The one-log test: one shard of 13 GB, with a host of eight processors for each primary and replica.
+# The one-log test: one shard of 13 GB, with a host of eight processors for each primary, each replica and
+# the source's standby.
 shards: 1
 database_hosts:
   onprem: [source]
@@ -9,6 +10,7 @@ database_hosts:
   cloud-c: [replica-c]
 client_hosts: [client]
 coordinator_hosts: [client, target-standby, replica-b]
+node_hosts: {source: source-standby}
 lost_hosts: [source]
 data_directory: /var/lib/lagproof-scale
 password: replace-this-password
