@@ -45,8 +45,8 @@ test counted 125 s, from the 62 MB/s that `check` measured under this load. Time
 
 **Two replicas lost their hashers' slots during the copy,** at a `max_slot_wal_keep_size` of 5 GB, and rebuilt their digest indexes.
 `status` showed the hasher's livelock that 96a997c6 fixed afterwards, and on one an open transaction of the applier. It is not known
-whether a slot survives now. **The target's scrub also reported one damaged document** after the rollback. That fits the pass that read only
-keys, which eb22dcd0 fixed afterwards; I did not confirm it.
+whether a slot survives now. **The target's scrub also reported one damaged document** 35 s after the rollback and 5 s after the slot was
+dropped, although nothing was planted. The pass that read only keys, which eb22dcd0 fixed afterwards, caused such reports. I did not confirm that it caused this one.
 
 The application kept 7,410 of its 7,500 changes/s during the copy. Its median was 0.28 s and its slowest 1% 6.4 s, but before `start` they
 were 0.67 and 1.6 s, with 12% steal time. The worst stall came after the load, with pacing at its minimum and 28% steal time. So question 2 has no answer.
