@@ -49,6 +49,10 @@ func generateGapSchedule(seed uint64) schedule {
 	plan.setupSQL, plan.hasArchive, plan.changesSchema, plan.settings = createChargesSQL, true, false, nil
 	plan.steps = []step{{waitsForMatch: true}}
 	damages := []string{"", damageByte, damagePage, chooseItem(random, damageByte, damagePage)}
+	if plan.usesNewPostgres {
+		// With data checksums, the rewrite fails on a changed byte.
+		damages[len(damages)-1] = damagePage
+	}
 	primarySite := devcluster.SourceSite
 	for round, index := range random.Perm(len(damages)) {
 		if round == len(damages)/2 {
