@@ -2,7 +2,7 @@
 
 A model that wrote none of the product code read each redesign, extended `test/chaos` for it, and checked the recorded histories.
 The runs had four cores of a machine with a load average of up to 290. None lost an acknowledged write, showed a part of a
-transaction or gave a false verdict. They found three bugs, of which one weakened the scrub's proof. Few ran on the final code.
+transaction or gave a false verdict. They found three bugs, of which one weakened the scrub's proof. Few ran on the last commit, eb22dcd0.
 
 ## Promises and the schedules that test them
 
@@ -26,7 +26,7 @@ Not tested: pooler hooks, a gap whose WAL was removed (the history's slot keeps 
 
 | Run | Observation | Cause |
 |---|---|---|
-| `drain` 1, `divergence` 3 | The scrub logged damage in an intact table, and every verdict was a match. | After a first pass behind the loaders, a target's second pass read only keys, and still counted as a full scrub. A write during that read exposed it. Guesses at a race in the write log and at blind writes were wrong. |
+| `drain` 1, `divergence` 3 | The scrub logged damage in an intact table, and every verdict was a match. | After a first pass behind the loaders, a target's second pass read only keys, and still counted as a full scrub. A write during that read exposed it. Guesses at a race in the write log and at blind writes were wrong. Fixed in eb22dcd0. |
 | `gap` 4 | After a repair of the primary, its standby had the restored rows twice, and blocked a cutover. | The scrub had blamed the intact standby for rows that the gap pass found absent, and so did not rewrite the table. Fixed in f8255449. |
 | `index` 2 | All replicas stopped serving reads. | The client renamed the invalid index of an interrupted build. Fixed in 91b92333. The client now stops at an error, because replicas also lack such an index after `REINDEX`, which is a documented limit. |
 
@@ -47,23 +47,26 @@ Not tested: pooler hooks, a gap whose WAL was removed (the history's slot keeps 
 
 | Family | Seeds that passed (commit) | Failed |
 |---|---|---|
-| `large` | 1, 2 (before 854a29ce landed); 3 (09a2fbe8); 4 (90c3853f); 5 (ed7fc104) | |
+| `large` | 1, 2 (before 854a29ce landed); 3 (09a2fbe8); 4 (90c3853f); 5 (ed7fc104); 6 (eb22dcd0) | |
 | `index` | 1 (before 0fe7d2e1 landed); 2 (c6ab20ab); 3 (90c3853f) | 2, earlier |
-| `gap` | 1, 2 (about e15b46b7); 3 (cae27809); 5 (90c3853f); 4 (bec39eab) | 4 (90c3853f) |
-| `divergence` | 1, 4 (cae27809); 2 (90c3853f); 3 (00b15cf4) | 3 (b3e04627); 5 (bec39eab) had the same false correction |
-| `drain` | | 1 (b3e04627), only by that false damage |
+| `gap` | 1, 2 (about e15b46b7); 3 (cae27809); 5 (90c3853f); 4 (bec39eab); 6 (eb22dcd0) | 4 (90c3853f); 6 at first, because the test rewrote a page with a wrong checksum |
+| `divergence` | 1, 4 (cae27809); 2 (90c3853f); 3 (00b15cf4); 3, 5 (eb22dcd0) | 3 (b3e04627); 5 (bec39eab) had the same false correction |
+| `drain` | 2 (eb22dcd0) | 1 (b3e04627) and 2 (bec39eab), only by that false damage |
 | `copy` | 1 (09a2fbe8); 2 (cae27809); 3, 4 (90c3853f); 5 (ed7fc104) | |
 | `follower` | 1 (cae27809) | |
 | `capture` | 1 (c6ab20ab); 2 (ed7fc104) | |
 | `slot` | 1 (c6ab20ab); 2 (90c3853f) | |
 | `fence`, `promotion` | 1 (c6ab20ab) | |
+| `restore` | 11 (23c4f93c) | |
 | `commit` | 2, 3 (9ef99f54) | |
 
 The runs on bec39eab had a build that prints a stack at each correction of a digest, which the search for crashes reported.
 
 The second history checker passed `cutovers`, `corruptions`, `faults` and `promotions` on b3e04627, with seeds 9202 to 9205.
-Its profile `databases` (9201) did not pass. On b3e04627 its last cutover needed the new acceptance of unproven rows. With that, on 23c4f93c,
-the cutover was refused at its timeout of 30 s, after two preparations of about 15 s each. Whether the machine's load caused that is unknown.
+Its profile `databases` (9201) failed twice. On b3e04627 its last cutover needed the new acceptance of unproven rows. With that, on 23c4f93c,
+the cutover was refused at its timeout of 30 s, after two preparations of about 15 s each. It passed on eb22dcd0, with 16 cores.
+Under the heavy load, `drain` often showed that warming the target's cache took half the timeout and read nothing; the cause is unknown.
+The profile `operators` did not complete, and the families `mixed`, `compound`, `storage`, `standby`, `integrity` and `adoption` were not run on the new code.
 
 ## Earlier changes
 
