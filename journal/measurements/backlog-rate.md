@@ -11,6 +11,7 @@ were visibly slower than others, so differences under 10% mean nothing.
 | Slower growth | 237,000, 212,000 and 205,000 | Six busy walsenders still supplied 200,000/s, at 13 µs a transaction. |
 | An SQL call for each stretch, and read-ahead in the applier | 182,000 | The read-ahead opened 100 sessions on tables in memory, and raised the backends' time from 35 to 58 s. |
 | The same with 14 apply connections | 260,000 | The log was complete at 7.5 s, the replica at 10 s and the verdict at 11.6 s. |
+| The three changes below (eeefdfa4) | 313,000 on a quiet host and 252,000 on a busy one | No timeline was taken. A third run, on the busiest host, reached its timeout of 135 s. |
 
 To find the replica's own limit, these runs start from a log that is already decoded. They are no result.
 
@@ -21,7 +22,7 @@ To find the replica's own limit, these runs start from a log that is already dec
 | 8 connections, no soft memory limit | 244,000 | 11.0 s | 12.3 s |
 | 8 connections, `GOMAXPROCS=8` | 283,000 | 9.5 s | 10.6 s |
 
-Three changes followed from these runs, and none of the figures above includes them: [positioning in one pass](../decisions/capture-readers.md), 16 apply
+Three changes followed from these runs, and only the last row of the first table includes them: [positioning in one pass](../decisions/capture-readers.md), 16 apply
 connections, and [resolving the index's batches beside the feed](../decisions/index-concurrency.md).
 
 ## Wrong guesses

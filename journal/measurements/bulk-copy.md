@@ -71,3 +71,16 @@ No test shows the lock that a batch takes after a violation; its race needs thre
 - The old test of a unique conflict assumed that a table's changes are applied after its load. Now they may rightly be skipped before it, so the test failed once; it holds the applier back instead.
 - The upgrade test passed at first only because it upgraded before the earlier release had loaded a chunk. With a chunk, that release's row for the last range
   of keys, whose index is -1, made the table look complete, and verification reported the missing rows. The test now waits for a chunk.
+
+## With hashing beside the load
+
+Seconds to a permitted cutover for 1.6 GB over 120 MB/s, on 32 cores. The limit is 7.7 s.
+
+| Commit | Seconds | Host |
+|---|---|---|
+| 90f65a43, with the source hashed from the copy's reads | 21.2 | One run, fairly quiet |
+| b3e04627, with [relays on every target](../decisions/relay-on-every-target.md) and collapsed windows | 44.9 | One run, fairly quiet |
+| e38800f5, with that fixed | 32.7, 32.2, and a timeout at 300 s | Its processors waited 450, 540 and 2,190 s for the host's. |
+| 63c854af, alternating with the previous row | 75.3, 32.3 and 27.4 | They waited 1,400, 530 and 310 s. |
+
+The last two rows show no gain. The timeout left no output, so it may be the host or a copy that never ended. Repeat both on a quiet host.

@@ -85,7 +85,8 @@ func TestInterruptedRangeCopyRebuildsTheIndexesOnce(t *testing.T) {
 	filedamage.FindHeap(t, cluster, "cloud-b", "item").ModifyContent(func(content []byte) { clear(content) })
 	cluster.Run("scrub", "--site", "cloud-b").RequireExit(t, harness.ExitMismatch)
 	countRows := func() int {
-		return pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(*) FROM item")
+		// An index-only scan would count the entries of the lost rows.
+		return pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(ctid) FROM item")
 	}
 	results := make(chan harness.Result, 1)
 	go func() { results <- cluster.Run("repair", "--timeout", "2m") }()
