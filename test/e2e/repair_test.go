@@ -104,9 +104,16 @@ func TestAutomaticRepairOfHotRowsSurvivesRestarts(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{Settings: []string{"repair.rate=512KiB"}})
 	load := cluster.StartLoad(300)
-	cluster.WriteBypassingFence(0,
-		"cloud-b",
-		"SET session_replication_role = replica; DELETE FROM shipment; UPDATE document SET content = reverse(content)")
+	// The applier locks the same rows in another order, so this transaction can be the victim of a deadlock.
+	cluster.WriteBypassingFence(0, "cloud-b", `SET session_replication_role = replica;
+		DO $$ BEGIN LOOP
+			BEGIN
+				DELETE FROM shipment;
+				UPDATE document SET content = reverse(content);
+				RETURN;
+			EXCEPTION WHEN deadlock_detected THEN
+			END;
+		END LOOP; END $$`)
 	for _, node := range []string{"cloud-b-0", "onprem-0"} {
 		harness.WaitUntil(t, "the repair has begun", func() bool {
 			return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-b"), "SELECT count(*) > 1000 FROM shipment")
