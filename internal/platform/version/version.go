@@ -6,7 +6,7 @@ import "runtime/debug"
 const (
 	// Protocol is the version of the messages between nodes. Nodes of different versions refuse each other's calls. A
 	// release that changes an endpoint, a message or Digest raises it.
-	Protocol = 5
+	Protocol = 6
 	// Digest is the version of row digests, key hashes and schema digests. Any change of their values raises it. Each
 	// agent then rebuilds its index once.
 	Digest = 1
