@@ -51,9 +51,10 @@ type CopyStatus struct {
 	// IsUnreachable is true if the verifier cannot reach the copy's agent.
 	IsUnreachable bool `json:"is_unreachable"`
 	// IsConnected is true while messages from a replica's agent keep arriving, however long they are in transit.
-	IsConnected     bool `json:"is_connected"`
-	IsCopying       bool `json:"is_copying"`
-	IsInResync      bool `json:"is_in_resync"`
+	IsConnected bool `json:"is_connected"`
+	IsCopying   bool `json:"is_copying"`
+	IsInResync  bool `json:"is_in_resync"`
+	// IsIndexComplete stays true while a checkpoint IsPendingBriefly.
 	IsIndexComplete bool `json:"is_index_complete"`
 	// Lag is the time between the primary's checkpoint at Position and its latest one.
 	Lag time.Duration `json:"lag_nanoseconds"`
@@ -127,7 +128,7 @@ func (v *Verifier) describeCopy(site string, current copyProgress) CopyStatus {
 	status.IsUnreachable = site != v.state.PrimarySite && current.err != nil && rpc.GetCode(current.err) == ""
 	status.IsConnected = current.err == nil && time.Since(current.receivedAt) < emptyBatchInterval+checkpointGracePeriod
 	status.IsCopying, status.IsInResync, status.IsIndexComplete =
-		current.isCopying, current.isInResync(), current.checkpoint.IsComplete
+		current.isCopying, current.isInResync(), current.checkpoint.IsComplete || current.checkpoint.IsPendingBriefly
 	switch {
 	case current.decision.Verdict == verdict.Mismatch && !current.isCopying:
 		status.Verdict, status.Reason = verdict.Mismatch, site+": differs from the primary"

@@ -78,7 +78,7 @@ func (s *summarizer) getCopyState(site string, agent *AgentReport, verification 
 		return StateCopying
 	case agent.Replica.State == "" && site != s.state.PrimarySite:
 		return StateIdle
-	case !agent.Hasher.IsComplete:
+	case !agent.Hasher.IsComplete && !agent.Hasher.IsPendingBriefly:
 		return StateRebuilding
 	default:
 		return StateStreaming

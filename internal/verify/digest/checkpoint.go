@@ -24,6 +24,8 @@ type Checkpoint struct {
 	LineageDigest string `json:"lineage_digest,omitempty"`
 	// PendingReason says why IsComplete is false.
 	PendingReason string `json:"pending_reason,omitempty"`
+	// IsPendingBriefly is true if IsComplete is false only until the index has followed recent DDL or read a few rows.
+	IsPendingBriefly bool `json:"is_pending_briefly,omitempty"`
 	// IsCatalogStale is true if the set of tables is uncertain, so that no table can be compared.
 	IsCatalogStale bool `json:"is_catalog_stale"`
 	// IsConsistent is false during a resync.

@@ -123,14 +123,14 @@ func (c *catalogTracker) compareFingerprints(fingerprints []catalog.Fingerprint)
 		switch {
 		case !fingerprint.IsPublished:
 			reasons = append(reasons, tableReason{
-				fingerprint.Name, "publication lagproof does not send all its changes",
+				Name: fingerprint.Name, Reason: "publication lagproof does not send all its changes",
 			})
 		case hasChanged:
 			reasons = append(reasons, tableReason{
-				fingerprint.Name, "it was created, altered or rewritten and must be scrubbed",
+				Name: fingerprint.Name, Reason: "it was created, altered or rewritten and must be scrubbed", isDDL: true,
 			})
 		case !fingerprint.IsFenced:
-			reasons = append(reasons, tableReason{fingerprint.Name, "its fence trigger is missing or disabled"})
+			reasons = append(reasons, tableReason{Name: fingerprint.Name, Reason: "its fence trigger is missing or disabled"})
 		}
 	}
 	if len(listedTables) == len(c.trees.tables.byID) {
@@ -141,7 +141,7 @@ func (c *catalogTracker) compareFingerprints(fingerprints []catalog.Fingerprint)
 		delete(unlistedTables, t.ID)
 	}
 	for _, t := range unlistedTables {
-		reasons = append(reasons, tableReason{t.Catalog.Name, "it was dropped or renamed"})
+		reasons = append(reasons, tableReason{Name: t.Catalog.Name, Reason: "it was dropped or renamed", isDDL: true})
 		sendSignal(c.signal)
 	}
 	return reasons

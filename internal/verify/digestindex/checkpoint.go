@@ -3,6 +3,7 @@ package digestindex
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -24,6 +25,8 @@ type storedCheckpoint struct {
 type tableReason struct {
 	Name   change.TableName `json:"Name"`
 	Reason string           `json:"Reason"`
+	// isDDL is true if ReconcileTables ends the reason.
+	isDDL bool
 }
 
 // NeedsSeal reports whether the cursor is at a checkpoint that has not been sealed.
@@ -94,6 +97,8 @@ func (s *treeStore) summarize(catalogReasons []tableReason, isVisible bool) dige
 	}
 	var schemaSum, lineageSum hashtree.Sum
 	var firstPending *table
+	isBrief := s.state.HasCatalog && !s.state.FollowsLoad &&
+		!slices.ContainsFunc(catalogReasons, func(reason tableReason) bool { return !reason.isDDL })
 	for _, t := range s.tables.byID {
 		checkpoint.Root = checkpoint.Root.Add(t.Root)
 		schemaSum = schemaSum.Add(hashtree.NewSum(t.SchemaDigest, 1))
@@ -104,7 +109,11 @@ func (s *treeStore) summarize(catalogReasons []tableReason, isVisible bool) dige
 		if t.ScrubbedAt.Before(checkpoint.ScrubbedAt) {
 			checkpoint.ScrubbedAt = t.ScrubbedAt
 		}
-		if (firstPending == nil || t.ID < firstPending.ID) && t.getPendingReason() != "" {
+		if t.getPendingReason() == "" {
+			continue
+		}
+		isBrief = isBrief && t.isPendingBriefly()
+		if firstPending == nil || t.ID < firstPending.ID {
 			firstPending = t
 		}
 	}
@@ -123,5 +132,6 @@ func (s *treeStore) summarize(catalogReasons []tableReason, isVisible bool) dige
 	default:
 		checkpoint.IsComplete = true
 	}
+	checkpoint.IsPendingBriefly = isBrief && !checkpoint.IsComplete
 	return checkpoint
 }

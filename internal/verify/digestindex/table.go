@@ -162,6 +162,19 @@ func (s *TableState) getPendingReason() string {
 	}
 }
 
+// The scrub reads this much within seconds.
+const (
+	maxBriefPassSize    = 256 << 20
+	maxBriefQueuedCount = 10_000
+)
+
+// isPendingBriefly reports whether a pending table is small and new or altered, or has only a few queued keys.
+func (s *TableState) isPendingBriefly() bool {
+	isSmallBuild := s.BuildOrigin == OriginRewrite && s.Pass.SizeBytes <= maxBriefPassSize && s.Pass.UnreadablePageCount == 0
+	return (s.IsBuilt || isSmallBuild) && s.SuspensionReason == "" && !s.Gap.IsOpen() && !s.HasMissedRows() &&
+		s.QueuedCount <= maxBriefQueuedCount
+}
+
 // countRow adds increment to each counter that includes r.
 func (s *TableState) countRow(r *row, increment int64) {
 	if r.isAbsent() {

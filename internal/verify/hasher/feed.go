@@ -230,6 +230,7 @@ func (f *feed) sealIfNeeded(ctx context.Context) error {
 	f.service.status.Update(func(status *Status) {
 		status.SealedPosition, status.RowCount, status.LastError = checkpoint.Position, checkpoint.Root.Count, ""
 		status.IsComplete, status.PendingReason = checkpoint.IsComplete, checkpoint.PendingReason
+		status.IsPendingBriefly = checkpoint.IsPendingBriefly
 	})
 	return nil
 }

@@ -12,12 +12,13 @@ import (
 type Status struct {
 	// Feed is empty until the hasher has started to follow the copy's changes.
 	Feed digestindex.Feed `json:"feed"`
-	// SealedPosition is that of the latest checkpoint, which the next three fields describe.
-	SealedPosition change.Position `json:"sealed_position"`
-	IsComplete     bool            `json:"is_complete"`
-	PendingReason  string          `json:"pending_reason,omitempty"`
-	RowCount       int64           `json:"row_count"`
-	IndexBytes     uint64          `json:"index_bytes"`
+	// SealedPosition is that of the latest checkpoint, which the next four fields describe.
+	SealedPosition   change.Position `json:"sealed_position"`
+	IsComplete       bool            `json:"is_complete"`
+	PendingReason    string          `json:"pending_reason,omitempty"`
+	IsPendingBriefly bool            `json:"is_pending_briefly,omitempty"`
+	RowCount         int64           `json:"row_count"`
+	IndexBytes       uint64          `json:"index_bytes"`
 	// LastError is cleared by the next checkpoint.
 	LastError string `json:"last_error,omitempty"`
 }
