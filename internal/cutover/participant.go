@@ -41,7 +41,12 @@ type Participant struct {
 	// warmUpMutex keeps two calls of warmSessions from each holding a part of the pool.
 	warmUpMutex sync.Mutex
 
-	sequenceHandover sequenceHandover
+	// handover is that of the latest attempt in which this copy was the source. handoverMutex serializes its
+	// creation and its end.
+	handover      atomic.Pointer[sequenceHandover]
+	handoverMutex sync.Mutex
+	// stopsSequencesFirst is set once a client has used a sequence between its read and its stop, which it may do in every attempt.
+	stopsSequencesFirst atomic.Bool
 	// sequenceHistory is nil until this process has sampled the primary's sequences.
 	sequenceHistory atomic.Pointer[fence.SequenceHistory]
 }
@@ -77,7 +82,12 @@ func NewParticipant(environment *host.Environment, logClient *changelog.Client) 
 // Run applies decisions to the fence and refreshes the status until ctx ends.
 func (p *Participant) Run(ctx context.Context) error {
 	var group sync.WaitGroup
-	defer group.Wait()
+	defer func() {
+		group.Wait()
+		if handover := p.handover.Load(); handover != nil {
+			handover.release()
+		}
+	}()
 	group.Go(func() { p.inspector.run(ctx) })
 	group.Go(func() {
 		p.repeatUnlessStopped(ctx, "refresh the cutover status", func(ctx context.Context) error {
@@ -119,10 +129,8 @@ func (p *Participant) prepareCopy(ctx context.Context, request attemptRequest) (
 	if err := p.createSlot(ctx, request); err != nil {
 		return rpc.Empty{}, err
 	}
-	if p.environment.Node.Site == request.TargetSite {
-		if err := fence.WidenSequences(ctx, p.pool, request.MaxPause); err != nil {
-			return rpc.Empty{}, err
-		}
+	if err := p.prepareSequences(ctx, known, request); err != nil {
+		return rpc.Empty{}, err
 	}
 	return rpc.Empty{}, p.warmSessions(ctx)
 }
@@ -144,9 +152,8 @@ func (p *Participant) warmSessions(ctx context.Context) error {
 		}
 		sessions = append(sessions, session)
 		_, positionError := control.ReadPosition(ctx, session)
-		_, sequencesError := fence.LoadSequences(ctx, session)
 		_, versionError := catalog.ReadStateVersion(ctx, session, p.environment.Config.Schema.Exclude)
-		if err := errors.Join(positionError, sequencesError, versionError, fence.WarmUp(ctx, session)); err != nil {
+		if err := errors.Join(positionError, versionError, fence.WarmUp(ctx, session)); err != nil {
 			return err
 		}
 	}
@@ -238,12 +245,14 @@ func (p *Participant) recordVote(ctx context.Context, request voteRequest) (rpc.
 	if err := waitUntilNothingBypasses(ctx, p.pool); err != nil {
 		return rpc.Empty{}, err
 	}
+	confirmSequences, err := p.waitUntilSequencesStopped(request.Attempt)
+	if err != nil {
+		return rpc.Empty{}, err
+	}
 	return rpc.Empty{}, p.applyTransition(ctx, fence.Transition{
 		GetNext:     func(state fence.State) (fence.State, bool) { return state.Vote(request.Attempt, request.LogEnd) },
 		LockTimeout: request.MaxPause,
-		RunBefore: func(ctx context.Context, transaction pgx.Tx) error {
-			return p.checkSequencesStopped(ctx, transaction, request.Attempt)
-		},
+		RunBefore:   confirmSequences,
 	})
 }
 

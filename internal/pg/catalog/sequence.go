@@ -33,19 +33,19 @@ func LoadSequences(ctx context.Context, querier postgres.Querier) ([]Sequence, e
 	for index, name := range names {
 		sequences[index].Name = name
 	}
-	for group := range slices.Chunk(sequences, sequencesPerQuery) {
-		if err := readSequenceStates(ctx, querier, group); err != nil {
+	for group := range slices.Chunk(sequences, SequencesPerQuery) {
+		if err := ReadSequenceStates(ctx, querier, group); err != nil {
 			return nil, fmt.Errorf("read sequence states: %w", err)
 		}
 	}
 	return sequences, nil
 }
 
-// sequencesPerQuery bounds the arms of one UNION ALL, whose planning time is quadratic.
-const sequencesPerQuery = 100
+// SequencesPerQuery bounds the arms of one UNION ALL, whose planning time is quadratic.
+const SequencesPerQuery = 100
 
-// readSequenceStates reads the sequence relations, because pg_sequences.last_value is NULL while is_called is false.
-func readSequenceStates(ctx context.Context, querier postgres.Querier, sequences []Sequence) error {
+// ReadSequenceStates reads the sequence relations, because pg_sequences.last_value is NULL while is_called is false.
+func ReadSequenceStates(ctx context.Context, querier postgres.Querier, sequences []Sequence) error {
 	selects := make([]string, len(sequences))
 	for index, sequence := range sequences {
 		selects[index] = fmt.Sprintf("SELECT %d, last_value, is_called FROM %s", index, sequence.Name.SQL())
@@ -60,13 +60,19 @@ func readSequenceStates(ctx context.Context, querier postgres.Querier, sequences
 	return err
 }
 
-// SetSequences gives each sequence its state, in one round trip. Like setval, it is not undone by a rollback.
-func SetSequences(ctx context.Context, querier postgres.Querier, sequences []Sequence) error {
-	names, lastValues, calledFlags :=
+// SplitSequences returns the fields of sequences as the arguments of unnest.
+func SplitSequences(sequences []Sequence) (names []string, lastValues []int64, calledFlags []bool) {
+	names, lastValues, calledFlags =
 		make([]string, len(sequences)), make([]int64, len(sequences)), make([]bool, len(sequences))
 	for index, sequence := range sequences {
 		names[index], lastValues[index], calledFlags[index] = sequence.Name.SQL(), sequence.LastValue, sequence.IsCalled
 	}
+	return names, lastValues, calledFlags
+}
+
+// SetSequences gives each sequence its state, in one round trip. Like setval, it is not undone by a rollback.
+func SetSequences(ctx context.Context, querier postgres.Querier, sequences []Sequence) error {
+	names, lastValues, calledFlags := SplitSequences(sequences)
 	_, err := querier.Exec(ctx, `
 		SELECT count(setval(name::regclass, last_value, is_called))
 		FROM unnest($1::text[], $2::bigint[], $3::boolean[]) AS state (name, last_value, is_called)`, names, lastValues,

@@ -63,7 +63,7 @@ func BuildInstallSQL(options Options) string {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
 	return installSQL + writeReportSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL + shortcutSQL +
-		catalog.ExpandSQL(sequencesSQL+encodingSQL) + fmt.Sprintf(`
+		catalog.ExpandSQL(sequencesSQL+sequenceStopperSQL+encodingSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
     IF FOUND THEN

@@ -79,7 +79,8 @@ func TestReopeningTerminatesOnlyAReaderOfTheStoppedSequences(t *testing.T) {
 		agent, reader, other := database.connectAgent(), database.connect("application"), database.connect("application")
 		require.NoError(t, execute(agent, "CREATE SEQUENCE public.number; GRANT ALL ON public.number TO application"))
 		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
-		require.NoError(t, fence.StopSequences(t.Context(), agent, 1, testTimeout))
+		_, err := database.stopSequences(database.newStopper())
+		require.NoError(t, err)
 		require.NoError(t, execute(reader, "BEGIN; TABLE pg_sequences"))
 		require.NoError(t, execute(other, "BEGIN; TABLE item"))
 		blockerIDs, err := fence.RunDespiteBlockers(t.Context(), database.getAgentDatabase(), agent, func() error {

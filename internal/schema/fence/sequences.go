@@ -13,22 +13,6 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
-// StopSequences makes nextval and setval fail on a cutover's source until its fence opens. It does nothing unless the
-// fence is closed and has no later attempt than maxAttempt. Its commit does not wait for the standby.
-func StopSequences(ctx context.Context, querier postgres.Querier, maxAttempt uint64, lockTimeout time.Duration) error {
-	// The first condition keeps a call without effect from writing.
-	_, err := querier.Exec(ctx, fmt.Sprintf(`
-		SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d;
-		SELECT lagproof.stop_sequences() FROM (
-			SELECT FROM lagproof.fence
-			WHERE EXISTS (SELECT FROM lagproof.list_sequences_to_stop(true)) AND mode = 'closed' AND attempt <= %d
-			FOR UPDATE) AS locked`, max(lockTimeout.Milliseconds(), 1), maxAttempt))
-	if err != nil {
-		return fmt.Errorf("stop the sequences: %w", err)
-	}
-	return nil
-}
-
 // ReplicaStopOptions are the parameters of StopReplicaSequences.
 type ReplicaStopOptions struct {
 	// MaxAttempt is the latest decided attempt. A fence that has a later one keeps its sequences as they are.
@@ -79,33 +63,27 @@ func WidenSequences(ctx context.Context, querier postgres.Querier, lockTimeout t
 // StageSequences gives the target of a cutover the source's states. A stopped sequence stays exhausted until the fence
 // opens, because the attempt can still abort.
 func StageSequences(ctx context.Context, transaction pgx.Tx, sequences []catalog.Sequence) error {
-	stopped, err := loadStoppedSequences(ctx, transaction)
+	names, lastValues, calledFlags := catalog.SplitSequences(sequences)
+	var runningIndexes []int
+	var batch pgx.Batch
+	// A statement that was replayed since WidenSequences has narrowed those that it used.
+	batch.Queue("SELECT lagproof.widen_sequences()")
+	batch.Queue(`
+		WITH state AS MATERIALIZED (
+			SELECT to_regclass(name) AS relation, last_value, is_called, ordinal
+			FROM unnest($1::text[], $2::bigint[], $3::boolean[]) WITH ORDINALITY AS listed (name, last_value, is_called, ordinal)
+		), updated AS (
+			UPDATE lagproof.stopped_sequence AS stopped SET last_value = state.last_value, is_called = state.is_called FROM state
+			WHERE stopped.relation = state.relation AND (stopped.last_value, stopped.is_called) <> (state.last_value, state.is_called))
+		SELECT ARRAY(SELECT ordinal - 1 FROM state WHERE NOT EXISTS (SELECT FROM lagproof.stopped_sequence WHERE relation = state.relation))`,
+		names, lastValues, calledFlags).QueryRow(func(row pgx.Row) error { return row.Scan(&runningIndexes) })
+	err := transaction.SendBatch(ctx, &batch).Close()
 	if err != nil {
-		return err
+		return fmt.Errorf("set %d stopped sequences: %w", len(names), err)
 	}
 	var running []catalog.Sequence
-	var names []string
-	var lastValues []int64
-	var calledFlags []bool
-	for _, sequence := range sequences {
-		if _, isStopped := stopped[sequence.Name]; !isStopped {
-			running = append(running, sequence)
-			continue
-		}
-		names, lastValues = append(names, sequence.Name.SQL()), append(lastValues, sequence.LastValue)
-		calledFlags = append(calledFlags, sequence.IsCalled)
-	}
-	if len(names) > 0 {
-		var batch pgx.Batch
-		// A statement that was replayed since WidenSequences has narrowed those that it used.
-		batch.Queue("SELECT lagproof.widen_sequences()")
-		batch.Queue(`
-			UPDATE lagproof.stopped_sequence SET last_value = state.last_value, is_called = state.is_called
-			FROM unnest($1::text[], $2::bigint[], $3::boolean[]) AS state (name, last_value, is_called)
-			WHERE relation = name::regclass`, names, lastValues, calledFlags)
-		if err := transaction.SendBatch(ctx, &batch).Close(); err != nil {
-			return fmt.Errorf("set %d stopped sequences: %w", len(names), err)
-		}
+	for _, index := range runningIndexes {
+		running = append(running, sequences[index])
 	}
 	if running, err = omitLocalSequences(ctx, transaction, running); err != nil {
 		return err
@@ -121,10 +99,7 @@ func omitLocalSequences(
 	if len(running) == 0 {
 		return nil, nil
 	}
-	names, lastValues := make([]string, len(running)), make([]int64, len(running))
-	for index, sequence := range running {
-		names[index], lastValues[index] = sequence.Name.SQL(), sequence.LastValue
-	}
+	names, lastValues, _ := catalog.SplitSequences(running)
 	rows, _ := querier.Query(ctx, `
 		SELECT name FROM unnest($1::text[], $2::bigint[]) AS state (name, last_value)
 		JOIN pg_sequence ON seqrelid = to_regclass(name)
@@ -186,24 +161,6 @@ func LoadSequences(ctx context.Context, querier postgres.Querier) ([]catalog.Seq
 		}
 	}
 	return sequences, err
-}
-
-// FindChangedSequence stops the sequences that are still running. It returns the name of one that was
-// stopped in another state than the expected one, or "".
-func FindChangedSequence(ctx context.Context, transaction pgx.Tx, expected []catalog.Sequence) (string, error) {
-	if _, err := transaction.Exec(ctx, "SELECT lagproof.stop_sequences()"); err != nil {
-		return "", fmt.Errorf("stop the sequences: %w", err)
-	}
-	stopped, err := loadStoppedSequences(ctx, transaction)
-	if err != nil {
-		return "", err
-	}
-	for _, sequence := range expected {
-		if stopped[sequence.Name] != sequence {
-			return sequence.Name.String(), nil
-		}
-	}
-	return "", nil
 }
 
 func loadStoppedSequences(

@@ -143,21 +143,12 @@ END $$;
 -- start_widened_sequences resumes them when the fence opens. It needs no lock that a client's transaction can hold, and is
 -- therefore not transactional. A repetition keeps the values that clients have taken since the interrupted call.
 CREATE OR REPLACE FUNCTION lagproof.start_widened_sequences()
-RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    stopped record;
-BEGIN
-    FOR stopped IN
-        WITH deleted AS (DELETE FROM lagproof.stopped_sequence WHERE NOT is_narrowed RETURNING *)
-        SELECT deleted.*, seqincrement > 0 AS is_ascending FROM deleted JOIN pg_sequence ON seqrelid = relation
-    LOOP
-        IF (CASE WHEN stopped.is_ascending
-            THEN nullif(pg_sequence_last_value(stopped.relation), stopped.max_value) >= stopped.last_value
-            ELSE nullif(pg_sequence_last_value(stopped.relation), stopped.min_value) <= stopped.last_value END) IS NOT TRUE THEN
-            PERFORM setval(stopped.relation, stopped.last_value, stopped.is_called);
-        END IF;
-    END LOOP;
-END $$;
+RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    WITH deleted AS (DELETE FROM lagproof.stopped_sequence WHERE NOT is_narrowed RETURNING *)
+    SELECT count(CASE WHEN (CASE WHEN seqincrement > 0 THEN nullif(pg_sequence_last_value(seqrelid), max_value) >= last_value
+        ELSE nullif(pg_sequence_last_value(seqrelid), min_value) <= last_value END) IS NOT TRUE THEN setval(seqrelid, last_value, is_called) END)
+    FROM deleted JOIN pg_sequence ON seqrelid = relation
+$$;
 
 -- resume_sequences undoes stop_sequences.
 CREATE OR REPLACE FUNCTION lagproof.resume_sequences(relation_oids oid[] DEFAULT NULL)

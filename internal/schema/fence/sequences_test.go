@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -30,12 +31,76 @@ func (f fixture) loadSequences() []catalog.Sequence {
 	return sequences
 }
 
-func (f fixture) findChangedSequence(expected []catalog.Sequence) (name string) {
-	require.NoError(f.t, pgx.BeginFunc(f.t.Context(), f.connectAgent(), func(transaction pgx.Tx) (err error) {
-		name, err = fence.FindChangedSequence(f.t.Context(), transaction, expected)
-		return err
-	}))
-	return name
+// createManySequencesSQL makes a SequenceStopper lock the sequences instead of narrowing them.
+const createManySequencesSQL = `DO $$ BEGIN FOR i IN 1..150 LOOP EXECUTE 'CREATE SEQUENCE public.s' || i; END LOOP; END $$`
+
+// newStopper returns a stopper of attempt 1 that has read the sequences.
+func (f fixture) newStopper() *fence.SequenceStopper {
+	stopper, err := fence.NewSequenceStopper(f.t.Context(), f.getAgentDatabase(), 1)
+	require.NoError(f.t, err)
+	f.t.Cleanup(stopper.Close)
+	return stopper
+}
+
+func (f fixture) stopSequences(stopper *fence.SequenceStopper) ([]catalog.Sequence, error) {
+	return f.stopSequencesWithin(stopper, testTimeout)
+}
+
+func (f fixture) stopSequencesWithin(stopper *fence.SequenceStopper, lockTimeout time.Duration) ([]catalog.Sequence, error) {
+	pool, err := postgres.NewPool(f.getAgentDatabase(), "test", 2)
+	require.NoError(f.t, err)
+	defer pool.Close()
+	return stopper.Stop(f.t.Context(), pool, lockTimeout, time.Hour)
+}
+
+func TestLockedSequencesStayExhaustedWithoutTheirSessionUntilTheFenceReopens(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		require.NoError(t, execute(database.connectAgent(), createSequencesSQL+";"+createManySequencesSQL+`;
+			DROP SEQUENCE public."Un'logged %s";
+			SELECT nextval(name) FROM unnest('{public.plain,public.descending,public.cycling}'::text[]) AS name`))
+		original, stopper := database.loadSequences(), database.newStopper()
+		_, err := database.stopSequences(stopper)
+		require.ErrorContains(t, err, "the fence is not closed for attempt 1")
+		stopper.Close()
+
+		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
+		stopper = database.newStopper()
+		stopped, err := database.stopSequences(stopper)
+		require.NoError(t, err)
+		require.ElementsMatch(t, original, stopped)
+		require.NoError(t, stopper.Confirm(t.Context()))
+		err = execute(database.connect("superuser"), "SET lock_timeout = 1; SELECT setval('plain', 1)")
+		require.Equal(t, pgerrcode.LockNotAvailable, postgres.GetSQLState(err))
+
+		require.NoError(t, execute(database.connect("superuser"), "CHECKPOINT"))
+		database.Crash(t)
+		require.Error(t, stopper.Confirm(t.Context()))
+		client := database.connect("superuser")
+		for _, sequence := range original {
+			err := execute(client, "SELECT nextval("+postgres.QuoteLiteral(sequence.Name.SQL())+")")
+			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded, postgres.GetSQLState(err), sequence.Name)
+		}
+		require.NoError(t, execute(database.connectAgent(), "SELECT lagproof.force_decision(1, 'aborted')"))
+		resumed, err := catalog.LoadSequences(t.Context(), client)
+		require.NoError(t, err)
+		require.Equal(t, original, resumed)
+	})
+}
+
+func TestLockedSequencesRefuseSetvalOnceTheirLocksAreReleasedAfterACommit(t *testing.T) {
+	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+		require.NoError(t, execute(database.connectAgent(), "CREATE PUBLICATION lagproof;"+createManySequencesSQL))
+		original := database.loadSequences()
+		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
+		stopper := database.newStopper()
+		_, err := database.stopSequences(stopper)
+		require.NoError(t, err)
+		database.setState(fence.State{Mode: fence.ModeReplica, Epoch: 2, Attempt: 1, Phase: fence.PhaseCommitted})
+		require.NoError(t, stopper.Narrow(t.Context()))
+		err = execute(database.connect("superuser"), "SELECT setval('s150', 1)")
+		require.Equal(t, pgerrcode.NumericValueOutOfRange, postgres.GetSQLState(err))
+		require.Equal(t, original, database.loadSequences())
+	})
 }
 
 func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
@@ -48,13 +113,15 @@ func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
 			return pgtest.QueryValue[string](t, database.DSN(), fmt.Sprintf(listDefinitionsSQL, relation))
 		}
 		original, definitions := database.loadSequences(), listDefinitions("pg_sequence")
-		require.NoError(t, fence.StopSequences(t.Context(), agent, 1, testTimeout))
+		_, err := database.stopSequences(database.newStopper())
+		require.ErrorContains(t, err, "the fence is not closed for attempt 1")
 		require.Equal(t, definitions, listDefinitions("pg_sequence"), "a delayed call has no effect on an open fence")
 
 		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
 		version, err := catalog.ReadSchemaVersion(t.Context(), agent)
 		require.NoError(t, err)
-		require.NoError(t, fence.StopSequences(t.Context(), agent, 1, testTimeout))
+		stopped, err := database.stopSequences(database.newStopper())
+		require.NoError(t, err)
 		for _, sequence := range original {
 			name := postgres.QuoteLiteral(sequence.Name.SQL())
 			require.Equal(t, pgerrcode.SequenceGeneratorLimitExceeded,
@@ -63,7 +130,7 @@ func TestStoppedSequencesRefuseEverySessionUntilTheFenceReopens(t *testing.T) {
 			require.Equal(t, pgerrcode.NumericValueOutOfRange, postgres.GetSQLState(err), name)
 		}
 		require.Equal(t, original, database.loadSequences())
-		require.Empty(t, database.findChangedSequence(original))
+		require.ElementsMatch(t, original, stopped)
 		require.Equal(t, definitions, listDefinitions("lagproof.sequence_definition"))
 		laterVersion, err := catalog.ReadSchemaVersion(t.Context(), agent)
 		require.NoError(t, err)
@@ -230,18 +297,25 @@ func TestPromotionKeepsTheSequencesStoppedAndWaitsForNoReader(t *testing.T) {
 	})
 }
 
-func TestSequenceUsedAfterItWasReadIsNamed(t *testing.T) {
-	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		agent, client := database.connectAgent(), database.connect("superuser")
-		require.NoError(t, execute(agent, createSequencesSQL))
-		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
-		read := database.loadSequences()
-		require.NoError(t, execute(client, "BEGIN; SELECT nextval('cycling')"))
-		err := fence.StopSequences(t.Context(), agent, 1, 10*time.Millisecond)
-		require.ErrorContains(t, err, "an open transaction has used sequence public.cycling")
-		require.NoError(t, execute(client, "COMMIT"))
-		require.Equal(t, "public.cycling", database.findChangedSequence(read))
-	})
+func TestStopReportsASequenceThatWasUsedAfterItWasRead(t *testing.T) {
+	for name, setupSQL := range map[string]string{"narrowed": createSequencesSQL, "locked": createSequencesSQL + ";" + createManySequencesSQL} {
+		t.Run(name, func(t *testing.T) {
+			runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
+				agent, client := database.connectAgent(), database.connect("superuser")
+				require.NoError(t, execute(agent, "CREATE SEQUENCE public.first;"+setupSQL))
+				require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
+				blocked, stopper := database.newStopper(), database.newStopper()
+				require.NoError(t, execute(client, "BEGIN; SELECT nextval('first')"))
+				_, err := database.stopSequencesWithin(blocked, 10*time.Millisecond)
+				require.ErrorContains(t, err, "has used sequence public.first")
+				blocked.Close()
+				require.NoError(t, execute(client, "COMMIT"))
+				stopped, err := database.stopSequences(stopper)
+				require.NoError(t, err)
+				require.Contains(t, stopped, catalog.Sequence{Name: change.TableName{Schema: "public", Table: "first"}, LastValue: 1, IsCalled: true})
+			})
+		})
+	}
 }
 
 // BenchmarkStopSequences times the two directions for 100 sequences.

@@ -125,7 +125,9 @@ func WarmUp(ctx context.Context, session postgres.Querier) error {
 		SELECT lagproof.require_no_shortcut(), (SELECT count(*) FROM lagproof.list_shortcut_writers());
 		UPDATE lagproof.position SET epoch = epoch WHERE false;
 		ALTER SEQUENCE IF EXISTS lagproof.nonexistent RESTART;
-		ROLLBACK`)
+		ROLLBACK;
+		SELECT count(pg_sequence_last_value(seqrelid)), count(to_regclass(seqrelid::regclass::text)), count(pg_sequence_parameters(seqrelid))
+		FROM lagproof.list_sequences_to_stop(true)`)
 	if err != nil {
 		return fmt.Errorf("warm up the fence functions: %w", err)
 	}

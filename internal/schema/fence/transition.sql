@@ -28,6 +28,7 @@ BEGIN
     PERFORM lagproof.define_fence_mode(updated.mode) WHERE updated.mode <> 'closed';
 
     IF updated.mode = 'open' THEN
+        PERFORM lagproof.restore_locked_sequences() WHERE previous_mode = 'closed';
         PERFORM lagproof.start_widened_sequences();
         PERFORM lagproof.resume_sequences();
     END IF;
