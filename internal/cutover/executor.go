@@ -246,6 +246,9 @@ func (e *executor) prepareAttempt(ctx context.Context) error {
 	if err := e.prepareCluster(ctx); err != nil {
 		return err
 	}
+	if err := e.installFences(ctx); err != nil {
+		return err
+	}
 	if err := e.expireLeases(ctx); err != nil {
 		return err
 	}

@@ -127,6 +127,10 @@ func (o *Operator) inspectShard(
 			"this host cannot check whether the primary is reachable; correct its connection string or certificates: %v",
 			probeError)
 	}
+	for _, table := range state.GetUnfencedTables(state.PrimarySite, shard) {
+		planner.addWarning(state.PrimarySite, "table %s has no fence, so it accepts writes if this database runs again; "+
+			"keep the clients away from it", table)
+	}
 	planner.planShard(log, survivorStates)
 }
 

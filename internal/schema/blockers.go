@@ -51,6 +51,9 @@ func (s *Service) refreshStatus(
 	if status.Blockers, err = s.findBlockers(ctx, connection); err != nil {
 		return status, err
 	}
+	if status.UnfencedTables, err = listUnfencedTables(ctx, connection); err != nil {
+		return status, err
+	}
 	if err := connection.QueryRow(
 		ctx, "SELECT count(*) FROM lagproof.deferred_statement",
 	).Scan(&status.PendingStatementCount); err != nil {

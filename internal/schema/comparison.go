@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
 // affectsWritesPattern matches an object and its properties if the object can refuse or change a write.
@@ -31,6 +32,8 @@ var optionalPropertyPattern = regexp.MustCompile(`^(extension|column order of|de
 // comparison is the latest comparison of this copy's schema objects with the primary's.
 type comparison struct {
 	primary, local inventory
+	// unfencedTables lack their trigger on the primary, which reports that itself.
+	unfencedTables []string
 	// isCurrent is true if blockers and conditions were derived from the two inventories.
 	isCurrent  bool
 	blockers   []string
@@ -77,6 +80,10 @@ func (s *Service) compareWithPrimaryLocked(
 	} else if local.Version != localRequest.KnownVersion {
 		last.local, last.isCurrent = local, false
 	}
+	state, _ := s.environment.Topology.Get()
+	if tables := state.GetUnfencedTables(state.PrimarySite, s.environment.Node.Shard); !slices.Equal(tables, last.unfencedTables) {
+		last.unfencedTables, last.isCurrent = tables, false
+	}
 	if !last.isCurrent {
 		err = last.compareInventories(ctx, connection, s.equalDefinitions)
 		last.isCurrent = err == nil
@@ -95,6 +102,11 @@ func (c *comparison) compareInventories(ctx context.Context, connection *pgx.Con
 	if err := connection.QueryRow(ctx, pendingIndexNamesSQL).Scan(&pendingNames, &leftoverNames); err != nil {
 		return fmt.Errorf("read lagproof.pending_index: %w", err)
 	}
+	differences = slices.DeleteFunc(differences, func(difference objectDifference) bool {
+		return slices.ContainsFunc(c.unfencedTables, func(table string) bool {
+			return difference.name == "trigger "+fence.TriggerName+" on "+strings.ReplaceAll(table, `"`, "")
+		})
+	})
 	differenceCount := len(differences)
 	differences = slices.DeleteFunc(differences, func(difference objectDifference) bool {
 		return slices.Contains(pendingNames, difference.name)

@@ -109,7 +109,7 @@ var dumpVersionQuery string
 func (s *Service) installRemainingTables(ctx context.Context, connection *pgx.Conn) error {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
-	return s.installTables(ctx, connection)
+	return s.installTables(ctx, connection, false)
 }
 
 // dumpCurrentSnapshot calls endSnapshot once every definition has been read.

@@ -77,13 +77,13 @@ func (s *Service) installPrimary(ctx context.Context, connection *pgx.Conn) (rpc
 	}
 	// The event triggers treat an unpublished table as a new one, so they come after the tables. The
 	// second pass covers DDL that ran before they existed.
-	if err := s.installTables(ctx, connection); err != nil {
+	if err := s.installTables(ctx, connection, true); err != nil {
 		return rpc.Empty{}, err
 	}
 	if err := createEventTriggers(ctx, connection); err != nil {
 		return rpc.Empty{}, err
 	}
-	return rpc.Empty{}, s.installTables(ctx, connection)
+	return rpc.Empty{}, s.installTables(ctx, connection, true)
 }
 
 func (s *Service) installBase(ctx context.Context, connection *pgx.Conn) error {
@@ -101,7 +101,9 @@ func (s *Service) installBase(ctx context.Context, connection *pgx.Conn) error {
 	return nil
 }
 
-func (s *Service) installTables(ctx context.Context, connection *pgx.Conn) error {
+// installTables may leave fences pending only if precedesSlot. The creation of the slot then waits for the transactions
+// that wrote to a table before it was published; later only the fence's lock does.
+func (s *Service) installTables(ctx context.Context, connection *pgx.Conn, precedesSlot bool) error {
 	steps, err := s.planTables(ctx, connection)
 	if err != nil {
 		return err
@@ -110,7 +112,23 @@ func (s *Service) installTables(ctx context.Context, connection *pgx.Conn) error
 	if _, err := connection.Exec(ctx, "SET enable_seqscan = off"); err != nil {
 		return err
 	}
-	if err := runTableSteps(ctx, connection, steps, s.environment.Config.Schema); err != nil {
+	options := s.environment.Config.Schema
+	var deferrableSteps, requiredSteps []Step
+	for _, step := range steps {
+		if precedesSlot && step.canDeferFence {
+			deferrableSteps = append(deferrableSteps, step)
+		} else {
+			requiredSteps = append(requiredSteps, step)
+		}
+	}
+	deferredSteps, err := fenceAttempt{connection: connection, options: options}.runSteps(ctx, deferrableSteps)
+	if err != nil {
+		return err
+	}
+	for _, step := range deferredSteps {
+		requiredSteps = append(requiredSteps, newPublicationStep(step.tableName, options))
+	}
+	if err := runTableSteps(ctx, connection, requiredSteps, options); err != nil {
 		return err
 	}
 	_, err = connection.Exec(ctx, "RESET enable_seqscan")

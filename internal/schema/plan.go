@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -26,6 +27,9 @@ type Step struct {
 	UndoSQL string `json:"undo_sql"`
 	// formatSQL returns SQL with another timeout for the lock on Table.
 	formatSQL func(lockTimeout time.Duration) string
+	tableName change.TableName
+	// canDeferFence is true if the table can be replicated without the lock of this step.
+	canDeferFence bool
 }
 
 // PlanHeader is the SQL comment that precedes a printed plan.
@@ -81,12 +85,16 @@ func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, 
 		}), nil
 }
 
-// planTables returns a step for each table that is not fully installed.
+// planTables returns a step for each table that lacks more than a pending fence.
 func (s *Service) planTables(ctx context.Context, connection *pgx.Conn) ([]Step, error) {
 	states, err := ddl.LoadTableStates(ctx, connection, s.environment.Config.Schema.Exclude)
+	if err != nil {
+		return nil, err
+	}
+	pendingOIDs, err := catalog.LoadPendingFences(ctx, connection)
 	var steps []Step
 	for _, state := range states {
-		if !state.IsInstalled() {
+		if !state.IsInstalled(pendingOIDs) {
 			steps = append(steps, planTable(state, getServerEncoding(connection), s.environment.Config.Schema))
 		}
 	}
@@ -99,8 +107,8 @@ func planTable(state ddl.TableState, encoding string, options config.Schema) Ste
 	if state.RequiredIdentityClause != "" {
 		lockMode = accessExclusive
 	}
-	statement := fmt.Sprintf("SELECT lagproof.reconcile_table(%s::regclass);\n", postgres.QuoteLiteral(table))
-	step := newTableStep(state.Name, lockMode, statement, options)
+	step := newTableStep(state.Name, lockMode, formatReconciliation(state.Name), options).withVacuumCancellation()
+	step.canDeferFence = lockMode == shareRowExclusive && catalog.IsLosslessEncoding(encoding)
 	step.Description = fmt.Sprintf("Prepare %s: CREATE TRIGGER %s", state.Name, fence.TriggerName)
 	step.UndoSQL = fmt.Sprintf("DROP TRIGGER %s ON %s;\n", fence.TriggerName, table)
 	if !catalog.IsLosslessEncoding(encoding) {
@@ -116,4 +124,8 @@ func planTable(state ddl.TableState, encoding string, options config.Schema) Ste
 		step.UndoSQL += fmt.Sprintf("ALTER TABLE ONLY %s REPLICA IDENTITY %s;\n", table, state.IdentityClause)
 	}
 	return step
+}
+
+func formatReconciliation(table change.TableName) string {
+	return fmt.Sprintf("SELECT lagproof.reconcile_table(%s::regclass);\n", postgres.QuoteLiteral(table.SQL()))
 }

@@ -70,6 +70,8 @@ type Status struct {
 	Conditions []readiness.Condition `json:"conditions,omitempty"`
 	// Warnings are the grants and settings of the primary that this copy could not adopt.
 	Warnings []string `json:"warnings,omitempty"`
+	// UnfencedTables are those whose fence is pending. A cutover must create it first.
+	UnfencedTables []string `json:"unfenced_tables,omitempty"`
 	// PendingStatementCount is the number of index and constraint statements left for Finish.
 	PendingStatementCount int    `json:"pending_statement_count"`
 	LastError             string `json:"last_error,omitempty"`
@@ -113,6 +115,7 @@ func New(environment *host.Environment) (*Service, error) {
 	CheckEndpoint.Handle(environment.Server, s.inspectDatabase)
 	handle(s, PlanEndpoint, s.buildPlan)
 	handle(s, InstallEndpoint, s.installPrimary)
+	handleRequest(s, InstallFencesEndpoint, s.requireFences)
 	handle(s, CheckCutoverEndpoint, func(ctx context.Context, connection *pgx.Conn) (Status, error) {
 		return s.refreshStatus(ctx, connection, true)
 	})
@@ -140,6 +143,7 @@ func (s *Service) Run(ctx context.Context) error {
 	isRunning := func(state topology.State) bool { return state.IsRunningAt(s.environment.Node.Site) }
 	var background sync.WaitGroup
 	defer background.Wait()
+	background.Go(func() { host.RunWithRetry(ctx, s.environment.Logger, "create pending fences", s.keepInstallingFences) })
 	background.Go(func() {
 		host.RunWithRetry(ctx, s.environment.Logger, "install encoding triggers", func(ctx context.Context) error {
 			if _, err := topology.WaitUntil(ctx, s.environment.Topology, isRunning); err != nil {

@@ -22,8 +22,9 @@ const (
 	// recoveryFactor is the least delay after an attempt, in units of the stall that it caused.
 	recoveryFactor = 3
 
-	shareRowExclusive = "SHARE ROW EXCLUSIVE"
-	accessExclusive   = "ACCESS EXCLUSIVE"
+	shareUpdateExclusive = "SHARE UPDATE EXCLUSIVE"
+	shareRowExclusive    = "SHARE ROW EXCLUSIVE"
+	accessExclusive      = "ACCESS EXCLUSIVE"
 )
 
 // vacuumLockTimeoutSQL outlasts deadlock_timeout, unless that exceeds the number of milliseconds that it takes.
@@ -38,6 +39,15 @@ SET LOCAL lock_timeout = '%[3]dms';
 LOCK TABLE ONLY %[2]s IN %[4]s MODE;
 SET LOCAL lock_timeout = '%[5]dms';
 `
+
+// cancelVacuumSQL takes a table's name as a literal. An autovacuum that prevents wraparound yields to no lock request, and
+// can run for hours. The next one skips the pages that it has frozen. It is spared if less than half of the IDs remain.
+const cancelVacuumSQL = `BEGIN
+    PERFORM pg_cancel_backend(pid) FROM pg_class JOIN pg_locks ON relation = oid JOIN pg_stat_activity USING (pid)
+    WHERE oid = to_regclass(%s) AND datname = current_database() AND granted AND backend_type = 'autovacuum worker'
+      AND query ~ 'wraparound.$' AND greatest(age(relfrozenxid), mxid_age(relminmxid)) < 2 ^ 30;
+EXCEPTION WHEN insufficient_privilege THEN
+END`
 
 // lockHoldersSQL describes the sessions that hold a lock on the tables in $1 which conflicts with SHARE ROW EXCLUSIVE.
 const lockHoldersSQL = `
@@ -70,7 +80,15 @@ func newTableStep(table change.TableName, lockMode, statements string, options c
 		return fmt.Sprintf(vacuumLockTimeoutSQL+tableLockSQL, options.LockRetryTimeout.Milliseconds(), table.SQL(),
 			max(lockTimeout.Milliseconds(), 1), lockMode, max(options.LockTimeout.Milliseconds(), 1)) + statements
 	}
-	return Step{Table: table.String(), Lock: lockMode, SQL: formatSQL(options.LockTimeout), formatSQL: formatSQL}
+	return Step{Table: table.String(), Lock: lockMode, SQL: formatSQL(options.LockTimeout), formatSQL: formatSQL, tableName: table}
+}
+
+// withVacuumCancellation returns a table's step that first runs cancelVacuumSQL.
+func (s Step) withVacuumCancellation() Step {
+	block := fmt.Sprintf(cancelVacuumSQL, postgres.QuoteLiteral(s.tableName.SQL()))
+	prefix, formatSQL := "DO "+postgres.QuoteLiteral(block)+";\n", s.formatSQL
+	s.SQL, s.formatSQL = prefix+s.SQL, func(lockTimeout time.Duration) string { return prefix + formatSQL(lockTimeout) }
+	return s
 }
 
 // runTableSteps runs each step in its own transaction, and returns to those whose table was busy.
@@ -141,18 +159,30 @@ func attemptTableStep(
 	return false, nil
 }
 
-func describeBusyTables(ctx context.Context, connection *pgx.Conn, steps []Step, options config.Schema) error {
+func listStepTables(steps []Step) []string {
 	names := make([]string, len(steps))
 	for index, step := range steps {
 		names[index] = step.Table
 	}
-	var holders string
+	return names
+}
+
+func describeLockHolders(ctx context.Context, connection *pgx.Conn, steps []Step) (holders string, err error) {
+	names := listStepTables(steps)
 	if err := connection.QueryRow(ctx, lockHoldersSQL, names).Scan(&holders); err != nil {
-		return fmt.Errorf("list the locks on %s: %w", strings.Join(names, ", "), err)
+		return "", fmt.Errorf("list the locks on %s: %w", strings.Join(names, ", "), err)
+	}
+	return holders, nil
+}
+
+func describeBusyTables(ctx context.Context, connection *pgx.Conn, steps []Step, options config.Schema) error {
+	holders, err := describeLockHolders(ctx, connection, steps)
+	if err != nil {
+		return err
 	}
 	return rpc.Errorf(rpc.CodeRefused, "could not lock %s within schema.max_lock_timeout (%s) in any "+
 		"attempt during %s "+
 		"(writers: %s): end the long transactions that pg_locks shows on these tables, or raise "+
 		"schema.max_lock_timeout, and run the command again",
-		strings.Join(names, ", "), options.MaxLockTimeout, options.LockRetryTimeout, holders)
+		strings.Join(listStepTables(steps), ", "), options.MaxLockTimeout, options.LockRetryTimeout, holders)
 }

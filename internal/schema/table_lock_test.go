@@ -60,10 +60,20 @@ func TestInstallationLocksTablesWithRowLockQueues(t *testing.T) {
 
 			m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = 100*time.Millisecond, 3*time.Second
 			_, err := schema.InstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
-			require.ErrorContains(t, err, "could not lock public.hot within schema.max_lock_timeout (100ms)")
+			if name == "key" {
+				require.NoError(t, err)
+				require.Equal(t, []string{"public.hot"}, callEndpoint(t, m.source, schema.CheckCutoverEndpoint).UnfencedTables)
+			} else {
+				require.ErrorContains(t, err, "could not lock public.hot within schema.max_lock_timeout (100ms)")
+			}
 
 			m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = 5*time.Second, time.Minute
 			callEndpoint(t, m.source, schema.InstallEndpoint)
+			// On a busy machine, one writer can look like a long transaction.
+			require.Eventually(t, func() bool {
+				_, err := schema.InstallFencesEndpoint.Call(t.Context(), m.source.Client, m.source.Node, 5*time.Second)
+				return err == nil
+			}, 2*time.Minute, 10*time.Millisecond)
 			var writers sync.WaitGroup
 			for _, stopWriter := range stopWriters {
 				writers.Go(stopWriter)
@@ -77,7 +87,7 @@ func TestInstallationLocksTablesWithRowLockQueues(t *testing.T) {
 
 func TestLockTimeoutDoesNotGrowBehindALongTransaction(t *testing.T) {
 	t.Parallel()
-	m := newMigration(t, "CREATE TABLE busy (n int PRIMARY KEY)")
+	m := newMigration(t, "CREATE TABLE busy (n int)") // Without a key, the lock cannot be deferred.
 	_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(),
 		"BEGIN; INSERT INTO busy VALUES (1); SELECT pg_sleep(1)")
 	require.NoError(t, err)

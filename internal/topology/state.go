@@ -66,6 +66,8 @@ type State struct {
 	IsStopUnverified bool `json:"is_stop_unverified,omitempty"`
 	// Acceptances outlast cutovers, so that a difference which was accepted does not block the rollback.
 	Acceptances []Acceptance `json:"acceptances,omitempty"`
+	// UnfencedCopies is replaced, never modified.
+	UnfencedCopies []UnfencedCopy `json:"unfenced_copies,omitempty"`
 }
 
 // NewInitialState returns the state of a migration that has not started.

@@ -137,6 +137,7 @@ func (s *summarizer) checkServices(shard Shard, site string) {
 	transactions := node.Agent.Cutover.ListTransactionConditions(s.config.Cutover.MaxPause,
 		site == s.state.PrimarySite, gatewayProcessIDs, longRunningProcessIDs)
 	s.addConditions(node.fillCopy(transactions)...)
+	s.checkUnfencedTables(node, site == s.state.PrimarySite && len(longRunningProcessIDs) > 0)
 	isExplained := slices.ContainsFunc(shard.Copies, func(shardCopy Copy) bool {
 		return (shardCopy.Site == site || shardCopy.IsPrimary) &&
 			(shardCopy.State != StateStreaming || shardCopy.IsBehind)

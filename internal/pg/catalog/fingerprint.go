@@ -43,7 +43,8 @@ type Fingerprint struct {
 	SchemaDigest string `json:"schema_digest"`
 	// IsPublished is true if the publication sends every operation, row and column of the table.
 	IsPublished bool `json:"is_published"`
-	IsFenced    bool `json:"is_fenced"`
+	// IsFenced is also true while the fence is pending, which blocks a cutover but no verdict.
+	IsFenced bool `json:"is_fenced"`
 	// IsLoading is true if LoadPublicationName sends every change of the table but its inserts.
 	IsLoading bool `json:"is_loading,omitempty"`
 }
@@ -75,6 +76,9 @@ func queryFingerprints(
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read table fingerprints: %w", err)
+	}
+	if err := markPendingFences(ctx, querier, fingerprints); err != nil {
+		return nil, err
 	}
 	if len(dependsOnRenames) > 0 {
 		renameCounts, err := countRenames(ctx, querier)

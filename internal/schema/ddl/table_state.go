@@ -19,10 +19,12 @@ var tableStatesSQL string
 // TableState says what a table or partitioned table lacks for the migration.
 // The SQL function lagproof.reconcile_table supplies it.
 type TableState struct {
-	OID              uint32
-	Name             change.TableName
-	IsFenced         bool
-	NeedsPublication bool
+	OID  uint32
+	Name change.TableName
+	// HasFence concerns the table's own trigger, and UnfencedAncestorOIDs those of the tables that it inherits from.
+	HasFence             bool
+	UnfencedAncestorOIDs []uint32
+	NeedsPublication     bool
 	// IdentityClause is the table's REPLICA IDENTITY clause, and RequiredIdentityClause the one that
 	// must replace it, or empty.
 	IdentityClause         string
@@ -31,9 +33,11 @@ type TableState struct {
 	Problem []string
 }
 
-// IsInstalled reports whether the table lacks nothing.
-func (s TableState) IsInstalled() bool {
-	return s.IsFenced && !s.NeedsPublication && s.RequiredIdentityClause == ""
+// IsInstalled reports whether the table lacks nothing but the fences of pendingOIDs.
+func (s TableState) IsInstalled(pendingOIDs []uint32) bool {
+	isMissing := func(oid uint32) bool { return !slices.Contains(pendingOIDs, oid) }
+	return (s.HasFence || !isMissing(s.OID)) && !slices.ContainsFunc(s.UnfencedAncestorOIDs, isMissing) &&
+		!s.NeedsPublication && s.RequiredIdentityClause == ""
 }
 
 // LoadTableStates returns the state of each migrated table, in name order. It needs no installed object.
@@ -41,8 +45,8 @@ func LoadTableStates(ctx context.Context, querier postgres.Querier, exclusions [
 	rows, _ := querier.Query(ctx, catalog.WithUserTables(tableStatesSQL)+"ORDER BY nspname, relname")
 	states, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (state TableState, err error) {
 		var requiredIdentityClause *string
-		err = row.Scan(&state.OID, &state.Name.Schema, &state.Name.Table, &state.IsFenced, &state.NeedsPublication,
-			&state.IdentityClause, &requiredIdentityClause, nil, nil, &state.Problem, nil)
+		err = row.Scan(&state.OID, &state.Name.Schema, &state.Name.Table, &state.HasFence, &state.NeedsPublication,
+			&state.IdentityClause, &requiredIdentityClause, nil, nil, &state.Problem, &state.UnfencedAncestorOIDs)
 		if requiredIdentityClause != nil {
 			state.RequiredIdentityClause = *requiredIdentityClause
 		}

@@ -91,7 +91,7 @@ BEGIN
     END IF;
 END $function$;
 
--- Fences and publishes one table. It returns true if the table was not published before.
+-- Publishes one table, and fences it unless lagproof.pending_fence lists it. It returns true if the table was not published before.
 CREATE OR REPLACE FUNCTION lagproof.reconcile_table(relation_oid oid)
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $function$
 DECLARE
@@ -107,7 +107,8 @@ BEGIN
             MESSAGE = format('lagproof cannot replicate table %s: it %s', relation_oid::regclass, state.problem[1]),
             HINT = state.problem[2];
     END IF;
-    IF NOT state.is_fenced THEN
+    IF (NOT state.is_fenced OR state.unfenced_ancestor_oids IS NOT NULL)
+        AND NOT EXISTS (SELECT FROM lagproof.pending_fence WHERE relation = relation_oid) THEN
         PERFORM lagproof.check_partition_encoding(relation_oid), lagproof.reconcile_encoding_trigger(relation_oid);
         -- A migrated ancestor is reconciled by itself.
         PERFORM lagproof.fence_table(ancestor_oid::regclass) FROM unnest(state.unfenced_ancestor_oids) AS ancestor_oid
@@ -165,8 +166,8 @@ BEGIN
     FOREACH relation_oid IN ARRAY ARRAY(
         SELECT table_oid FROM lagproof.list_table_states()
         WHERE table_oid = ANY (candidate_oids) AND (
-            NOT is_fenced OR needs_publication OR needs_generated_columns OR required_identity_clause IS NOT NULL OR problem IS NOT NULL
-            OR table_oid IN (SELECT changed.table_oid FROM lagproof.replica_identity AS changed))
+            NOT is_fenced OR unfenced_ancestor_oids IS NOT NULL OR needs_publication OR needs_generated_columns
+            OR required_identity_clause IS NOT NULL OR problem IS NOT NULL OR table_oid IN (SELECT changed.table_oid FROM lagproof.replica_identity AS changed))
         ORDER BY table_oid
     ) LOOP
         IF lagproof.reconcile_table(relation_oid) THEN

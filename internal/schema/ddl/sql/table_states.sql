@@ -1,4 +1,4 @@
-SELECT oid, nspname, relname, is_fenced AND unfenced_ancestor_oids IS NULL, relkind = 'r' AND NOT is_published,
+SELECT oid, nspname, relname, is_fenced, relkind = 'r' AND NOT is_published,
     CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'f' THEN 'FULL' ELSE coalesce(identity_index_clause, 'NOTHING') END,
     required_identity_clause, has_usable_primary_key,
     -- PostgreSQL 18 rejects UPDATE and DELETE if the replica identity has an unpublished generated column.
