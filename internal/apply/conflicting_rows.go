@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
@@ -59,7 +60,7 @@ func (s *session) evictConflictingRows(
 		return RowCounts{}, nil
 	}
 	var condition, generatedColumns string
-	definition := s.conn.QueryRow(ctx, conflictConditionQuery, target.Name.SQL(), serverError.ConstraintName)
+	definition := s.conn.QueryRow(ctx, conflictConditionQuery, dialect.Adapter, target.Name.SQL(), serverError.ConstraintName)
 	if err := definition.Scan(&condition, &generatedColumns); err != nil {
 		return RowCounts{}, fmt.Errorf("read index %q of table %s: %w", serverError.ConstraintName, target.Name, err)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
@@ -169,7 +170,7 @@ func (s *session) quarantineConflictingRows(
 	target := failed.table
 	serverError, _ := errors.AsType[*pgconn.PgError](violation)
 	var condition, generatedColumns string
-	err := s.conn.QueryRow(ctx, conflictConditionQuery, target.Name.SQL(), serverError.ConstraintName).Scan(
+	err := s.conn.QueryRow(ctx, conflictConditionQuery, dialect.Adapter, target.Name.SQL(), serverError.ConstraintName).Scan(
 		&condition, &generatedColumns,
 	)
 	if errors.Is(err, pgx.ErrNoRows) {

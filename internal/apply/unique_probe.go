@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
@@ -75,7 +76,7 @@ func loadUniqueProbes(ctx context.Context, querier postgres.Querier, tables []*t
 	var tableOID uint32
 	var expressions, inputNames []string
 	var generatedColumns string
-	rows, _ := querier.Query(ctx, uniqueProbeQuery, tableOIDs, indexNames)
+	rows, _ := querier.Query(ctx, uniqueProbeQuery, dialect.Adapter, tableOIDs, indexNames)
 	_, err := pgx.ForEachRow(rows, []any{&tableOID, &expressions, &inputNames, &generatedColumns}, func() error {
 		tableByOID[tableOID].probe = newUniqueProbe(tableByOID[tableOID], expressions, inputNames, generatedColumns)
 		return nil

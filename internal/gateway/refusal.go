@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 
@@ -40,8 +39,7 @@ func (s *session) findRefusal(summary *sqlscan.Summary) *protocol.Error {
 			"cannot execute LISTEN on a read endpoint, because notifications are not replicated; use gateway_address")
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.DisablesReadOnly):
 		return protocol.NewStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot set read-write mode on a read endpoint")
-	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.WritesLargeObject) &&
-		strings.HasPrefix(s.server.Parameters["server_version"], "15"):
+	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.WritesLargeObject) && s.server.getVersion() < 16:
 		// Later versions refuse it themselves, and only if the call is executed.
 		return protocol.NewStatementError(pgerrcode.ReadOnlySQLTransaction, "cannot write a large object on a read endpoint")
 	case s.endpoint.kind == readEndpoint && summary.Has(sqlscan.ExplainsTableCreation):

@@ -23,8 +23,6 @@ const (
 	readOnlyEpoch = 0
 	// auxiliaryPoolSize is small because no request of that pool waits for a client.
 	auxiliaryPoolSize = 2
-	// connectionCheckInterval is how often, in milliseconds, a backend checks that its client still exists.
-	connectionCheckInterval = 1000
 )
 
 // profile is everything that is fixed when a server connection opens. Sessions share a connection only
@@ -245,8 +243,7 @@ func (r *route) buildLogin(client profile, peer *socket.Conn) upstream.Login {
 		login.Parameters[name] = parameters.Get(name)
 	}
 	// PostgreSQL applies options from left to right and then the other parameters, so the client's epoch wins.
-	options := fmt.Sprintf("-c %s=%d -c client_connection_check_interval=%d ",
-		sqlscan.EpochSetting, r.epoch, connectionCheckInterval)
+	options := fmt.Sprintf("-c %s=%d ", sqlscan.EpochSetting, r.epoch)
 	// PostgreSQL prepares SHOW only for a setting that exists.
 	options += "-c " + sqlscan.WritePositionSetting + "=unknown "
 	if r.isReadOnly {

@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/gateway/protocol"
 	"lagproof.dev/lagproof/internal/gateway/upstream"
 	"lagproof.dev/lagproof/internal/gateway/wire"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 )
 
 // errStaleServer reports a connection that was unusable. The next attempt needs no delay.
@@ -189,7 +190,7 @@ func (s *server) exchange(ctx context.Context, batches ...[]byte) ([]protocol.Re
 // An error of the server is a *clientError.
 func (s *server) queryRows(ctx context.Context, sql string) ([][]string, error) {
 	var messages []pgproto3.Message
-	for _, text := range []string{suspendTimeoutSQL, sql} {
+	for _, text := range []string{suspendTimeoutSQL, s.getVersion().Adapt(sql)} {
 		messages = append(messages, protocol.NewClose(protocol.InternalName),
 			&pgproto3.Parse{Name: protocol.InternalName, Query: text}, &pgproto3.Bind{PreparedStatement: protocol.InternalName},
 			&pgproto3.Execute{})
@@ -199,6 +200,10 @@ func (s *server) queryRows(ctx context.Context, sql string) ([][]string, error) 
 		return nil, err
 	}
 	return replies[0].Rows, findFailure(replies)
+}
+
+func (s *server) getVersion() dialect.Version {
+	return dialect.ParseVersion(s.Parameters["server_version"])
 }
 
 func findFailure(replies []protocol.Reply) error {

@@ -178,7 +178,7 @@ func (s *session) interruptWaits() {
 }
 
 // close ends the session. PostgreSQL rolls back the transaction of a closed connection, and ends its statement
-// within connectionCheckInterval. Unlike a cancel request, that never interrupts a commit's wait for the standby.
+// within client_connection_check_interval. Unlike a cancel request, that never interrupts a commit's wait for the standby.
 func (s *session) close(cause error) {
 	s.mutex.Lock()
 	s.terminateLocked(cause)

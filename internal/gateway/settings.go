@@ -246,7 +246,7 @@ func (s *session) parseSettings(rows [][]string, query settingNames, source *rou
 		parsed.sql = "SELECT pg_catalog.set_config(name, value, false) FROM (VALUES " + strings.Join(assignments, ",") +
 			") AS setting (name, value, is_hidden) WHERE NOT is_hidden OR pg_catalog.current_setting(name, " +
 			"true) IS DISTINCT FROM value AND (value <> '' OR " +
-			"('NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))) IS NOT FALSE)"
+			"pg_catalog.lower(name) NOT IN (SELECT pg_catalog.lower(shown.name) FROM pg_catalog.pg_show_all_settings() AS shown))"
 	}
 	return parsed
 }

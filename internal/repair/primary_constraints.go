@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
@@ -56,7 +57,7 @@ type constraintChecker struct {
 func writeCheckingConstraints(
 	ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys, rows []change.Tuple, write func() error,
 ) (map[string]string, error) {
-	result, _ := transaction.Query(ctx, primaryConstraintsSQL, table.OID)
+	result, _ := transaction.Query(ctx, primaryConstraintsSQL, dialect.Adapter, table.OID)
 	constraints, err := pgx.CollectRows(result, pgx.RowToStructByPos[constraint])
 	if err != nil {
 		return nil, fmt.Errorf("read the constraints: %w", err)

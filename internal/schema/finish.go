@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/fence"
@@ -133,7 +134,7 @@ func runTasks(ctx context.Context, environment *host.Environment, queue <-chan t
 func ConfigureBuildSession(ctx context.Context, environment *host.Environment, connection *pgx.Conn) error {
 	_, err := connection.Exec(ctx, fmt.Sprintf(`SET maintenance_work_mem = '%dB'; SET synchronous_commit = off;
 		SET client_connection_check_interval = '1s'; %s`,
-		environment.Config.Schema.IndexMemory, postgres.BulkWriteSettingsSQL))
+		environment.Config.Schema.IndexMemory, postgres.BulkWriteSettingsSQL), dialect.Adapter)
 	if err != nil {
 		return fmt.Errorf("apply schema.index_memory: %w", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 )
 
 var (
@@ -77,7 +78,7 @@ func (i *inventory) readObjects(ctx context.Context, transaction pgx.Tx) error {
 	_, err := transaction.Exec(ctx, "SET LOCAL quote_all_identifiers = on")
 	var name, properties, definition string
 	if err == nil {
-		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventorySQL))
+		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(inventorySQL), dialect.Adapter)
 		_, err = pgx.ForEachRow(rows, []any{&name, &properties, &definition}, func() error {
 			i.Objects[strings.ToValidUTF8(name, "?")] = objectDescription{
 				Properties: []byte(properties), Definition: []byte(definition),
@@ -87,7 +88,7 @@ func (i *inventory) readObjects(ctx context.Context, transaction pgx.Tx) error {
 	}
 	if err == nil {
 		query := "(" + inventoryPropertiesSQL + ") UNION ALL (" + inventoryDetailsSQL + ")"
-		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(query), propertiesUnreadable)
+		rows, _ := transaction.Query(ctx, catalog.ExpandSQL(query), dialect.Adapter, propertiesUnreadable)
 		_, err = pgx.ForEachRow(rows, []any{&name, &properties}, func() error {
 			i.Properties[strings.ToValidUTF8(name, "?")] = []byte(properties)
 			return nil

@@ -51,6 +51,9 @@ WITH user_schema AS (
     UNION ALL
     SELECT pg_type.tableoid, oid, 'details of range type ' || oid::regtype, 'multirange=' || rngmultitypid::regtype, NULL
     FROM pg_range JOIN pg_type ON oid = rngtypid WHERE typnamespace IN (TABLE user_schema)
+      -- A range type from PostgreSQL 13 gets a multirange type with the default name on a newer copy.
+      AND (SELECT (multirange.typnamespace, multirange.typname) FROM pg_type AS multirange WHERE multirange.oid = rngmultitypid) <> (typnamespace,
+          CASE WHEN typname ~ 'range' THEN regexp_replace(typname, 'range', 'multirange') ELSE left(typname, 52) || '_multirange' END::name)
     UNION ALL
     SELECT tableoid, oid, 'base type ' || oid::regtype,
         format('owner=%s functions=%s length=%s by_value=%s category=%s preferred=%s delimiter=%s element=%s collation=%s default=%L',

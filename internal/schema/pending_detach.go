@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/ddl"
@@ -32,7 +33,7 @@ const missingDetachesSQL = `
 func listPendingDetaches(ctx context.Context, connection *pgx.Conn) (pending pendingDetaches, err error) {
 	err = connection.QueryRow(ctx, `
 		SELECT coalesce(array_agg(inhrelid::regclass::text), '{}'), CASE count(*) WHEN 0 THEN 0 ELSE (SELECT count(*) FROM `+ddl.ValidHistorySQL+`) END
-		FROM pg_inherits WHERE inhdetachpending`).Scan(&pending.PartitionNames, &pending.StatementCount)
+		FROM pg_inherits WHERE inhdetachpending`, dialect.Adapter).Scan(&pending.PartitionNames, &pending.StatementCount)
 	return pending, err
 }
 
@@ -43,7 +44,7 @@ func (s *Service) synchronizePendingDetaches(ctx context.Context, connection *pg
 	if err != nil {
 		return err
 	}
-	rows, _ := connection.Query(ctx, missingDetachesSQL, pending.PartitionNames, pending.StatementCount)
+	rows, _ := connection.Query(ctx, missingDetachesSQL, dialect.Adapter, pending.PartitionNames, pending.StatementCount)
 	missing, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Parent, Partition string }])
 	if err != nil {
 		return fmt.Errorf("compare the pending detaches: %w", err)

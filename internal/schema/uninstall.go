@@ -13,6 +13,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -46,7 +47,7 @@ const restorableIdentitiesSQL = `
         WHERE pubupdate OR pubdelete)`
 
 // EmergencySQL is a psql script that removes lagproof from one database without any node.
-var EmergencySQL = `-- Stop the nodes first. Run this with psql, as lagproof's role or a superuser.
+var EmergencySQL = dialect.Oldest.Adapt(`-- Stop the nodes first. Run this with psql, as lagproof's role or a superuser.
 \set ON_ERROR_STOP on
 SET lagproof.agent = on;
 SET lagproof.bypass_fence = on;
@@ -113,7 +114,7 @@ FROM lagproof.list_misplaced_objects() AS object \gexec
 SELECT format('DO %L', format('BEGIN RAISE %L, %L; END', 'the fence is removed, but schema lagproof stays, because it would drop %; '
     'redefine or drop each, and run this script again', string_agg(name, ', ' ORDER BY name))) FROM (
 ` + dependentObjectsSQL + `) AS dependent_object (name) HAVING count(*) > 0 \gexec
-` + dropSchemaSQL + "\\endif\n"
+` + dropSchemaSQL + "\\endif\n")
 
 // UninstallRequest is the request of UninstallEndpoint.
 type UninstallRequest struct {
@@ -173,7 +174,7 @@ func dropStandbySlots(ctx context.Context, database postgres.Database) (warnings
 		connection, err := postgres.ConnectToStandby(ctx, database, address, "schema")
 		if err == nil {
 			_, err = connection.Exec(ctx, strings.TrimSuffix(dropSlotsSQL, ";\n")+
-				` AND NOT to_jsonb(pg_replication_slots) @> '{"synced": true}'`)
+				` AND NOT to_jsonb(pg_replication_slots) @> '{"synced": true}'`, dialect.Adapter)
 			postgres.Close(connection)
 		}
 		if err != nil && !errors.Is(err, postgres.ErrNotStandby) {
@@ -229,7 +230,7 @@ func (s *Service) dropSlots(ctx context.Context) error {
 	defer cancel()
 	for {
 		err := withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
-			_, err := connection.Exec(ctx, dropSlotsSQL)
+			_, err := connection.Exec(ctx, dropSlotsSQL, dialect.Adapter)
 			return err
 		})
 		switch postgres.GetSQLState(err) {

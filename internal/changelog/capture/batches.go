@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
@@ -78,8 +79,8 @@ func (b *batchSource) readBatch(ctx context.Context, output *reader, endLSN chan
 	defer cancel()
 	var receivedCount atomic.Int64
 	go cancelWhenStalled(ctx, cancel, b.chain.tuning.batchTimeout, &receivedCount)
-	rows := b.session.PgConn().ExecParams(ctx, `
-		SELECT data FROM pg_logical_slot_get_binary_changes($1, $2, NULL, 'proto_version', '2', 'publication_names', $3)`,
+	rows := b.session.PgConn().ExecParams(ctx, dialect.GetVersion(b.session.PgConn()).Adapt(`
+		SELECT data FROM pg_logical_slot_get_binary_changes($1, $2, NULL, 'proto_version', '2', 'publication_names', $3)`),
 		[][]byte{[]byte(b.name), []byte(endLSN.String()), []byte(b.chain.server.publications)}, nil, nil, []int16{1})
 	messageCount, relationCount := 0, 0
 	for ; rows.NextRow(); messageCount++ {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
@@ -61,7 +62,7 @@ func (i *inspector) queryRow(ctx context.Context, sql string, argument any, dest
 			return err
 		}
 	}
-	err = i.connection.QueryRow(ctx, sql, i.startTime, argument).Scan(destinations...)
+	err = i.connection.QueryRow(ctx, sql, dialect.Adapter, i.startTime, argument).Scan(destinations...)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return errOtherServer
 	}

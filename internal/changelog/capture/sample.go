@@ -18,7 +18,7 @@ const (
 // freeSlotCountSQL is zero for minor releases that can decode part of a transaction in a new slot, remove catalog rows too
 // early when a slot is advanced, or move a slot backwards.
 const freeSlotCountSQL = `(
-	SELECT CASE WHEN version % 10000 >= CASE version / 10000 WHEN 15 THEN 14 WHEN 16 THEN 10 WHEN 17 THEN 6 ELSE 0 END
+	SELECT CASE WHEN version % 10000 >= CASE version / 10000 WHEN 13 THEN 22 WHEN 14 THEN 19 WHEN 15 THEN 14 WHEN 16 THEN 10 WHEN 17 THEN 6 ELSE 0 END
 		THEN current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) ELSE 0 END
 	FROM CAST(current_setting('server_version_num') AS int) AS version)`
 

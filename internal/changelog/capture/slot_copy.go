@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
@@ -24,7 +25,7 @@ func (s *Stream) openSQLSession(ctx context.Context) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := session.Exec(ctx, prepareCopySessionSQL); err != nil {
+	if _, err := session.Exec(ctx, prepareCopySessionSQL, dialect.Adapter); err != nil {
 		postgres.Close(session)
 		return nil, err
 	}
@@ -107,7 +108,7 @@ func (c *chain) openCopy(ctx context.Context, sourceSlot string) (*slotCopy, err
 		return nil, err
 	}
 	var copied *slotCopy
-	if _, err = session.Exec(ctx, prepareCopySessionSQL); err == nil {
+	if _, err = session.Exec(ctx, prepareCopySessionSQL, dialect.Adapter); err == nil {
 		copied, err = c.copySlot(ctx, session, sourceSlot)
 	}
 	if err != nil {
@@ -167,7 +168,7 @@ func (c *chain) advanceToConfirmed(ctx context.Context, session *pgx.Conn, tail 
 	result, err := session.Exec(ctx, advancePermanentSlotSQL,
 		c.server.startTime, c.options.Slot, change.LSN(c.confirmedLSN.Load()).String(), tail.slot)
 	if err == nil && result.RowsAffected() == 0 {
-		_, err = session.Exec(ctx, touchPermanentSlotSQL, c.options.Slot, c.server.publications)
+		_, err = session.Exec(ctx, touchPermanentSlotSQL, dialect.Adapter, c.options.Slot, c.server.publications)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
@@ -78,9 +79,9 @@ func (s *stretchSource) callDecoder(ctx context.Context, output *reader) error {
 		return err
 	}
 	// A replication connection has no extended protocol, so only COPY returns the messages in binary form.
-	_, err := connection.CopyTo(ctx, rows, fmt.Sprintf(`
+	_, err := connection.CopyTo(ctx, rows, fmt.Sprintf(dialect.GetVersion(connection).Adapt(`
 		COPY (SELECT data FROM pg_logical_slot_peek_binary_changes(%s, '%s', NULL, 'proto_version', '2', 'publication_names', %s))
-		TO STDOUT (FORMAT binary)`,
+		TO STDOUT (FORMAT binary)`),
 		postgres.QuoteLiteral(s.name), s.endLSN, postgres.QuoteLiteral(s.walSender.chain.server.publications)))
 	if err != nil {
 		return err

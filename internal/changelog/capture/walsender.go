@@ -20,6 +20,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -150,7 +151,7 @@ func (w *walSender) startReplication(ctx context.Context, lsn change.LSN, kind r
 	}
 	defer context.AfterFunc(ctx, func() { _ = w.socket.Close() })()
 	w.frontend.Send(&pgproto3.Query{String: fmt.Sprintf(
-		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'on', publication_names '%s')",
+		dialect.GetVersion(w.session.PgConn()).Adapt("START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'on', publication_names '%s')"),
 		postgres.QuoteIdentifier(w.slot), lsn, w.chain.server.publications)})
 	if err := w.frontend.Flush(); err != nil {
 		return err

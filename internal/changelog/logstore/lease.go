@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
@@ -24,6 +25,12 @@ const (
 	queryTimeout = 10 * time.Second
 	noTimeout    = time.Duration(math.MaxInt64)
 )
+
+// endSilentLeaderSQL does the work of idle_session_timeout on a server that lacks it.
+const endSilentLeaderSQL = `
+	SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+	WHERE locktype = 'advisory' AND granted AND datname = current_database() AND objsubid = 1
+		AND (classid::int8 << 32 | objid::int8) = $1 AND state = 'idle' AND state_change < now() - interval '` + leaseTimeout + `'`
 
 // lease is the session that holds the leader's advisory lock. A statement on it can succeed only
 // while the lock is held, so a former leader changes neither the anchor nor the slot.
@@ -46,12 +53,16 @@ func (l *lease) acquireAndRun(
 	if err != nil {
 		return err
 	}
-	config.RuntimeParams["idle_session_timeout"] = leaseTimeout
 	config.RuntimeParams["synchronous_commit"] = "local"
 	if l.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return err
 	}
 	defer postgres.Close(l.connection)
+	if dialect.GetVersion(l.connection.PgConn()).HasSessionTimeouts() {
+		if _, err := l.connection.Exec(ctx, "SET idle_session_timeout = '"+leaseTimeout+"'"); err != nil {
+			return fmt.Errorf("set the timeout of the log store lease: %w", err)
+		}
+	}
 	if err := l.acquireLock(ctx); err != nil {
 		return fmt.Errorf("acquire the log store lease: %w", err)
 	}
@@ -72,6 +83,11 @@ func (l *lease) acquireLock(ctx context.Context) error {
 		var isAcquired bool
 		err := l.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) error {
 			l.observeServer(ctx)
+			if !dialect.GetVersion(l.connection.PgConn()).HasSessionTimeouts() {
+				if _, err := querier.Exec(ctx, endSilentLeaderSQL, int64(leaseLockKey)); err != nil {
+					return err
+				}
+			}
 			return querier.QueryRow(ctx, "SELECT pg_try_advisory_lock($1)", int64(leaseLockKey)).Scan(&isAcquired)
 		})
 		if err != nil || isAcquired {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -81,7 +82,7 @@ func (c *Copy) CheckLogin(ctx context.Context) error {
 func (c *Copy) ReadSettingNames(ctx context.Context, notBefore time.Time) ([]string, error) {
 	return c.settingNames.getSince(notBefore, func([]string) (names []string, err error) {
 		err = c.runOnNewConnection(ctx, func(ctx context.Context, connection *pgx.Conn) error {
-			rows, _ := connection.Query(ctx, settingNamesSQL, sqlscan.SettingNamePattern, settingCallPattern)
+			rows, _ := connection.Query(ctx, settingNamesSQL, dialect.Adapter, sqlscan.SettingNamePattern, settingCallPattern)
 			names, err = pgx.CollectRows(rows, pgx.RowTo[string])
 			return err
 		})

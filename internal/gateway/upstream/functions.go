@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/gateway/sqlscan"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 )
 
 const (
@@ -132,7 +133,7 @@ func (e *FunctionEffects) readFunctions(ctx context.Context, connection *pgx.Con
 			e.Forwardings[owner.Name] = append(e.Forwardings[owner.Name], body.Forwardings...)
 		}
 	}
-	rows, _ := connection.Query(ctx, functionsSQL)
+	rows, _ := connection.Query(ctx, functionsSQL, dialect.Adapter)
 	if _, err := pgx.ForEachRow(rows, []any{&signature.Name, &text, &signature.ArgumentNames, &signature.HasModes, &usesSearchPath}, func() error {
 		if addBody(sqlscan.Reference{Kind: sqlscan.Call, Name: signature.Name}, signature); usesSearchPath {
 			e.addDeclarations(signature.Name, text)

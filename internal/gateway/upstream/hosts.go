@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
@@ -23,7 +24,7 @@ const (
 	// otherHostsTimeout is how long the choice of a primary waits for the other hosts once a usable one has answered.
 	otherHostsTimeout = 500 * time.Millisecond
 	// startTimeSQL is an expression that identifies one run of one server, whatever the session's settings.
-	startTimeSQL = "EXTRACT(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text"
+	startTimeSQL = "pg_catalog.encode(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), 'hex')"
 )
 
 // host is one address of a copy's connection string.
@@ -46,6 +47,7 @@ type serverRun struct {
 	host      *host
 	startTime string
 	systemID  int64
+	version   dialect.Version
 	// timeline is 0 on a standby.
 	timeline int32
 }
@@ -78,7 +80,7 @@ func splitHosts(config *pgx.ConnConfig, dial rpc.DialFunc) (hosts []*host) {
 }
 
 func (h *host) readServerRun(ctx context.Context, connection *pgx.Conn) (serverRun, error) {
-	run := serverRun{host: h}
+	run := serverRun{host: h, version: dialect.GetVersion(connection.PgConn())}
 	err := connection.QueryRow(ctx, "SELECT "+startTimeSQL+
 		", system_identifier, CASE WHEN pg_is_in_recovery() THEN 0 ELSE "+
 		postgres.TimelineSQL+" END FROM pg_control_system()", pgx.QueryExecModeExec).Scan(&run.startTime,

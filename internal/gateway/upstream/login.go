@@ -70,6 +70,10 @@ func (c *Connection) logIn(login Login, database string) error {
 	parameters := map[string]string{}
 	maps.Copy(parameters, login.Parameters)
 	parameters["user"], parameters["database"] = login.Role, database
+	if c.run.version.HasSessionTimeouts() {
+		// The client's own options follow, and so take precedence.
+		parameters["options"] = "-c client_connection_check_interval=1000 " + parameters["options"]
+	}
 	frontend := pgproto3.NewFrontend(c.Reader.NewMessageSource(), c)
 	frontend.Send(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: parameters})
 	state := handshake{credentials: login.Credentials, scram: scram.Client{Password: login.Password, Keys: login.Keys}}
@@ -106,7 +110,7 @@ func (c *Connection) logIn(login Login, database string) error {
 
 // checkServerRun returns errOtherServer unless the connection has reached c.run. It also reads c.Origin.
 func (c *Connection) checkServerRun(frontend *pgproto3.Frontend) error {
-	frontend.Send(&pgproto3.Query{String: originSQL})
+	frontend.Send(&pgproto3.Query{String: c.run.version.Adapt(originSQL)})
 	if err := frontend.Flush(); err != nil {
 		return err
 	}

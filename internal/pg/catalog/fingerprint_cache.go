@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -102,7 +103,7 @@ func (c *FingerprintCache) refresh(ctx context.Context, transaction pgx.Tx) ([]F
 
 // readTableVersions returns the result of tableVersionsSQL by OID, with "" for NULL.
 func readTableVersions(ctx context.Context, querier postgres.Querier) (map[uint32]string, error) {
-	rows, _ := querier.Query(ctx, tableVersionsQuery)
+	rows, _ := querier.Query(ctx, tableVersionsQuery, dialect.Adapter)
 	var oid uint32
 	var version []byte
 	versions := map[uint32]string{}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -101,7 +102,7 @@ var nameColumnsQuery = WithUserTables(typeDefinitionsSQL + `
 
 // LoadNameColumns returns, by OID, the columns of the tables with the given OIDs that contain regclass or similar values.
 func LoadNameColumns(ctx context.Context, querier postgres.Querier, oids []uint32) (map[uint32][]string, error) {
-	rows, _ := querier.Query(ctx, nameColumnsQuery, oids)
+	rows, _ := querier.Query(ctx, nameColumnsQuery, dialect.Adapter, oids)
 	var oid uint32
 	var name string
 	columnNames := map[uint32][]string{}

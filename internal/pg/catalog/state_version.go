@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -64,7 +65,7 @@ func ReadStateVersion(ctx context.Context, querier postgres.Querier, exclusions 
 	var version StateVersion
 	var canReadPasswords bool
 	var passwordVersion string
-	err := querier.QueryRow(ctx, stateVersionQuery, IsExcluded(exclusions, largeObjectTable)).
+	err := querier.QueryRow(ctx, stateVersionQuery, dialect.Adapter, IsExcluded(exclusions, largeObjectTable)).
 		Scan(&version.Schema, &version.Access, &canReadPasswords, &version.LargeObjects)
 	if err == nil && canReadPasswords {
 		err = querier.QueryRow(ctx, passwordVersionQuery).Scan(&passwordVersion)

@@ -16,6 +16,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"lagproof.dev/lagproof/internal/pg/dialect"
 )
 
 // ApplicationNamePrefix starts the application_name of every connection that this package opens.
@@ -45,7 +47,6 @@ var fixedSettings = map[string]string{
 	"statement_timeout":                   "0",
 	"lock_timeout":                        "0",
 	"idle_in_transaction_session_timeout": "0",
-	"idle_session_timeout":                "0",
 	"jit":                                 "off",
 
 	// The server ends the session of a node that lost power, which releases its locks and slot.
@@ -108,7 +109,7 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 		}
 		// A replication connection runs no DDL, and needs UTF8 for as long as pgx formats its queries.
 		if config.RuntimeParams["replication"] != "" {
-			return connection.Exec(ctx, disableTransactionTimeoutSQL).Close()
+			return connection.Exec(ctx, disableTimeoutsSQL).Close()
 		}
 		if err := PrepareSession(ctx, connection); err != nil || database.Prepare == nil {
 			return err
@@ -154,9 +155,10 @@ func newPasswordReloader(dsn, user, password string) func(context.Context, *pgco
 	}
 }
 
-// disableTransactionTimeoutSQL is not a startup parameter, because the setting exists only from PostgreSQL 17 on.
-const disableTransactionTimeoutSQL = `
-	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';`
+// disableTimeoutsSQL has the settings that cannot be startup parameters, because some supported versions lack them.
+const disableTimeoutsSQL = `
+	SELECT set_config(name, '0', false) FROM unnest('{transaction_timeout,idle_session_timeout}'::text[]) AS name
+	WHERE current_setting(name, true) <> '0';`
 
 // liftDatabaseLimitsSQL removes a limit on temporary files that the database sets for its applications, and that would
 // fail every large index build. One of the server protects its disk, and one of lagproof's role is meant for lagproof.
@@ -169,7 +171,8 @@ const liftDatabaseLimitsSQL = `
 func PrepareSession(ctx context.Context, connection *pgconn.PgConn) error {
 	// The replica role keeps the application's event triggers from firing for lagproof's DDL. check reports a role
 	// that lacks the privilege.
-	err := connection.Exec(ctx, disableTransactionTimeoutSQL+liftDatabaseLimitsSQL+"SET session_replication_role = replica").Close()
+	sql := disableTimeoutsSQL + dialect.GetVersion(connection).Adapt(liftDatabaseLimitsSQL) + "SET session_replication_role = replica"
+	err := connection.Exec(ctx, sql).Close()
 	if err != nil && GetSQLState(err) != pgerrcode.InsufficientPrivilege {
 		return err
 	}

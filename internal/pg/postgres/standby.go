@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"lagproof.dev/lagproof/internal/pg/dialect"
 )
 
 // ErrNotStandby reports a server that is not in recovery.
@@ -105,8 +108,8 @@ func parseStandbyConfig(database Database, address, component string) (*pgxpool.
 	setHosts(config, hosts)
 	config.ValidateConnect = nil
 	config.AfterConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
-		if connection.ParameterStatus("in_hot_standby") != "on" {
-			return ErrNotStandby
+		if isStandby, err := dialect.IsStandby(ctx, connection); !isStandby {
+			return cmp.Or(err, ErrNotStandby)
 		}
 		if err := checkIdentity(ctx, connection, database.ExpectedIdentity); err != nil {
 			return err

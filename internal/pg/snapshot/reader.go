@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
@@ -61,7 +62,9 @@ func ReadExported(
 		BEGIN ISOLATION LEVEL REPEATABLE READ;
 		SET LOCAL enable_seqscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL max_parallel_workers_per_gather = 0`}
 	lockSQL := "LOCK TABLE ONLY " + table.Name.SQL() + " IN ACCESS SHARE MODE"
-	if conn.PgConn().ParameterStatus("in_hot_standby") == "on" {
+	if isStandby, err := dialect.IsStandby(ctx, conn.PgConn()); err != nil {
+		return err
+	} else if isStandby {
 		// See lagproof.exclude_standby_readers. Replay locks the table first too.
 		lockSQL += "; LOCK TABLE lagproof.standby_reader_lock IN ACCESS SHARE MODE"
 	}

@@ -89,15 +89,20 @@ func compactBlocks(set RangeSet) RangeSet {
 // formatContains returns the SQL condition that s has an element whose low 32 bits equal expression.
 func (s RangeSet) formatContains(expression string) string {
 	const modulus = 1 << 32
-	var literals []string
+	var wrapped RangeSet
 	for _, part := range s {
 		start := part.Start % modulus
 		end := start + part.End - part.Start
-		literals = append(literals, fmt.Sprintf("[%d,%d)", start, end))
+		wrapped = append(wrapped, Range{start, end})
 		if end > modulus {
-			literals = append(literals, fmt.Sprintf("[0,%d)", end-modulus))
+			wrapped = append(wrapped, Range{0, end - modulus})
 		}
 	}
-	return fmt.Sprintf("%s::pg_catalog.int8 OPERATOR(pg_catalog.<@) '{%s}'::pg_catalog.int8multirange",
-		expression, strings.Join(literals, ","))
+	var bounds []string
+	for _, part := range unionRanges(wrapped) {
+		bounds = append(bounds, fmt.Sprintf("%d,%d", part.Start, part.End))
+	}
+	// A binary search counts the bounds up to the value. The count is odd within a range.
+	return fmt.Sprintf("pg_catalog.int4mod(pg_catalog.width_bucket(%s::pg_catalog.int8, '{%s}'::pg_catalog.int8[]), 2) OPERATOR(pg_catalog.=) 1",
+		expression, strings.Join(bounds, ","))
 }

@@ -14,6 +14,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -157,7 +158,7 @@ func (a *adopter) installCopy(
 	if err != nil || isDryRun || preflight.HasError(findings) {
 		return findings, err
 	}
-	if _, err := transaction.Exec(ctx, terminateSessionsSQL, postgres.ApplicationNamePrefix); err != nil {
+	if _, err := transaction.Exec(ctx, terminateSessionsSQL, dialect.Adapter, postgres.ApplicationNamePrefix); err != nil {
 		return nil, fmt.Errorf("end the nodes' earlier connections: %w", err)
 	}
 	if err := schema.DropInheritedSlots(ctx, transaction); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/schema/preflight"
@@ -41,7 +42,7 @@ func (a *adopter) isUnwrittenClone(ctx context.Context, conn *pgx.Conn, identity
 
 // discardUnfinishedWork needs an unwritten clone. The log supplies whatever the primary has finished since the fork.
 func discardUnfinishedWork(ctx context.Context, conn *pgx.Conn, preparedNames []string) error {
-	if _, err := conn.Exec(ctx, endClientSessionsSQL, postgres.ApplicationNamePrefix); err != nil {
+	if _, err := conn.Exec(ctx, endClientSessionsSQL, dialect.Adapter, postgres.ApplicationNamePrefix); err != nil {
 		return fmt.Errorf("end the sessions of the seed's clients: %w", err)
 	}
 	var statements, indexNames []string

@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
@@ -104,7 +105,7 @@ func connectForWarming(ctx context.Context, env *host.Environment) (*pgx.Conn, e
 		return nil, err
 	}
 	// A cancelled call must not leave a long read behind.
-	if _, err := conn.Exec(ctx, "SET lock_timeout = '1s'; SET client_connection_check_interval = '200ms'"); err != nil {
+	if _, err := conn.Exec(ctx, "SET lock_timeout = '1s'; SET client_connection_check_interval = '200ms'", dialect.Adapter); err != nil {
 		postgres.Close(conn)
 		return nil, err
 	}

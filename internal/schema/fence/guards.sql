@@ -5,7 +5,7 @@
 CREATE OR REPLACE FUNCTION lagproof.define_fence_mode(mode text)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    EXECUTE format('CREATE OR REPLACE FUNCTION lagproof.get_fence_mode() RETURNS text LANGUAGE sql STABLE RETURN %L::text', mode);
+    EXECUTE format('CREATE OR REPLACE FUNCTION lagproof.get_fence_mode() RETURNS text LANGUAGE sql STABLE RETURN %L::pg_catalog.text', mode);
 END $$;
 
 -- get_accepted_epoch returns the epoch of an open fence, -1 if it is closed or revoked, and otherwise 0.

@@ -17,6 +17,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
@@ -134,7 +135,7 @@ func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName stri
 	if profile.Server, err = r.readServer(ctx); err != nil {
 		return Profile{}, fmt.Errorf("identify the server: %w", err)
 	}
-	if err := r.querier.QueryRow(ctx, collationsSQL).Scan(&profile.Locale, &profile.Providers); err != nil {
+	if err := r.querier.QueryRow(ctx, collationsSQL, dialect.Adapter).Scan(&profile.Locale, &profile.Providers); err != nil {
 		return Profile{}, fmt.Errorf("read the collations: %w", err)
 	}
 	if profile.UncheckedEncoding, err = r.readUncheckedEncoding(ctx); err != nil {

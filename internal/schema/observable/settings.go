@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -86,11 +87,12 @@ func newSessionPool(database postgres.Database) (*pgxpool.Pool, error) {
 	config.ConnConfig.RuntimeParams = map[string]string{
 		"application_name": config.ConnConfig.RuntimeParams["application_name"],
 	}
-	config.ConnConfig.ValidateConnect = func(_ context.Context, connection *pgconn.PgConn) error {
-		if connection.ParameterStatus("in_hot_standby") == "on" {
+	config.ConnConfig.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
+		isStandby, err := dialect.IsStandby(ctx, connection)
+		if isStandby {
 			return errors.New("the server is a standby")
 		}
-		return nil
+		return err
 	}
 	return pgxpool.NewWithConfig(context.Background(), config)
 }
@@ -150,7 +152,7 @@ func (r *Reader) unmaskSettings(ctx context.Context, settings map[string]Setting
 		return nil
 	}
 	var name, value string
-	rows, _ := r.querier.Query(ctx, unmaskedSettingsSQL, maskedNames)
+	rows, _ := r.querier.Query(ctx, unmaskedSettingsSQL, dialect.Adapter, maskedNames)
 	_, err := pgx.ForEachRow(rows, []any{&name, &value}, func() error {
 		settings[name] = Setting{Value: strings.ToValidUTF8(value, "?")}
 		return nil

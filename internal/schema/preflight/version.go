@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -56,7 +57,7 @@ type Features struct {
 func loadFeatures(
 	ctx context.Context, querier postgres.Querier, options Options, facts Facts,
 ) (features Features, err error) {
-	if err := querier.QueryRow(ctx, catalog.ExpandSQL(featuresSQL), options.IsPrimary).Scan(&features); err != nil {
+	if err := querier.QueryRow(ctx, catalog.ExpandSQL(featuresSQL), dialect.Adapter, options.IsPrimary).Scan(&features); err != nil {
 		return features, fmt.Errorf("list the features that depend on the version: %w", err)
 	}
 	if !options.IsPrimary || facts.MajorVersion >= infiniteIntervalVersion {

@@ -27,10 +27,12 @@ user_table AS NOT MATERIALIZED (
         (SELECT indexrelid FROM usable_key
          WHERE indrelid = pg_class.oid AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
         ) AS key_index_oid,
-        (SELECT count(*) > 0 FROM pg_publication_rel
+        -- Before PostgreSQL 15, prqual and prattrs resolve to the outer query.
+        (SELECT (SELECT count(*) > 0 FROM pg_publication_rel
          WHERE prrelid = pg_class.oid AND prqual IS NULL AND prattrs IS NULL AND prpubid IN (
              SELECT oid FROM pg_publication
-             WHERE pubname ~ '{{publication_pattern}}' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot)
+             WHERE pubname ~ '{{publication_pattern}}' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot))
+         FROM (SELECT NULL AS prqual, NULL AS prattrs) AS unfiltered
         ) AS is_published,
         (SELECT count(*) > 0 FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgname = 'lagproof_fence' AND tgenabled = 'A') AS is_fenced
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace

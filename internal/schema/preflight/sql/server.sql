@@ -22,8 +22,8 @@ FROM pg_roles, LATERAL (SELECT
         'is unlimited, so the WAL would fill the disk if every lagproof node stopped',
         'Run ALTER SYSTEM SET max_slot_wal_keep_size = ''50GB'' with a size that the disk can hold, then SELECT pg_reload_conf(). '
             || 'If the provider fixes the value, alert on the slots'' retained WAL and set schema.allow_unlimited_slot_size.'),
-    (has_standby AND major_version = 15, 'warning', 'a failover',
-        'loses lagproof''s replication slots, because PostgreSQL 15 cannot create them on a standby; ' || slot_loss_cost,
+    (has_standby AND major_version < 16, 'warning', 'a failover',
+        'loses lagproof''s replication slots, because PostgreSQL ' || major_version || ' cannot create them on a standby; ' || slot_loss_cost,
         'If Patroni manages the server, list the slots under slots in its configuration.'),
     (has_standby AND major_version = 16 AND NOT $6, 'warning', 'a failover',
         'loses lagproof''s replication slots, because lagproof cannot keep them on a standby; ' || slot_loss_cost,
@@ -52,7 +52,8 @@ FROM pg_roles, LATERAL (SELECT
         'cannot use replication slots', format('Run ALTER ROLE %I REPLICATION, or grant the provider''s replication role.', rolname)),
     -- The session has tried to set it, which also covers a provider's own rules.
     (current_setting('session_replication_role') <> 'replica', 'error', role_object,
-        'cannot set session_replication_role', format('Run GRANT SET ON PARAMETER session_replication_role TO %I.', rolname)),
+        'cannot set session_replication_role', CASE WHEN major_version < 15 THEN 'Use a superuser, or the provider''s administrator role.'
+            ELSE format('Run GRANT SET ON PARAMETER session_replication_role TO %I.', rolname) END),
     (current_setting('synchronous_standby_names') <> '' AND NOT 'pg_read_all_stats' = ANY (group_names), 'error', role_object,
         'cannot read the synchronous standby''s position in pg_stat_replication', format('Run GRANT pg_read_all_stats TO %I.', rolname)),
     (NOT has_function_privilege('pg_control_system()', 'EXECUTE'), 'error', role_object,
