@@ -1,5 +1,7 @@
 TOOLS_DIRECTORY ?= $(or $(TMPDIR),/var/tmp)/lagproof-tools
 export LAGPROOF_TOOLS_DIRECTORY := $(TOOLS_DIRECTORY)
+export LAGPROOF_POSTGRES13_BIN ?= $(TOOLS_DIRECTORY)/postgresql-13/bin
+export LAGPROOF_POSTGRES14_BIN ?= $(TOOLS_DIRECTORY)/postgresql-14/bin
 export LAGPROOF_POSTGRES16_BIN ?= $(TOOLS_DIRECTORY)/postgresql-16/bin
 export LAGPROOF_POSTGRES17_BIN ?= $(TOOLS_DIRECTORY)/postgresql-17/bin
 export LAGPROOF_POSTGRES18_BIN ?= $(TOOLS_DIRECTORY)/postgresql-18/bin

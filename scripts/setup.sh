@@ -32,7 +32,7 @@ done
 [[ -e /usr/lib/python3/dist-packages/etcd ]] || packages+=(python3-etcd)
 install_debian_packages "${packages[@]}"
 
-for major_version in 16 17 18; do
+for major_version in 13 14 16 17 18; do
   variable=LAGPROOF_POSTGRES${major_version}_BIN
   if [[ -x ${!variable}/initdb ]]; then
     continue

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -124,13 +125,9 @@ func replaceInstallation(
 	state, _ := environment.Topology.Get()
 	script := "SELECT set_config('lagproof.is_inherited', " +
 		"(to_regclass('lagproof.ddl_history') IS NOT NULL)::text, true);" +
-		removeInheritedSQL + buildBaseSQL(
-		environment,
-		control.StateResyncRequired,
-		state.Epoch,
-	) + completeAdoptionSQL + string(
-		primary.UndoScript,
-	)
+		removeInheritedSQL +
+		buildBaseSQL(environment, dialect.GetVersion(transaction.Conn().PgConn()), control.StateResyncRequired, state.Epoch) +
+		completeAdoptionSQL + string(primary.UndoScript)
 	if _, err := transaction.Exec(ctx, script); err != nil {
 		return fmt.Errorf("install schema lagproof and the fence: %w", err)
 	}
@@ -204,7 +201,7 @@ func deferDifferences(findings []preflight.Finding, missingCount int) []prefligh
 
 // DropInheritedSlots drops lagproof's replication slots in a database that is being adopted.
 func DropInheritedSlots(ctx context.Context, querier postgres.Querier) error {
-	if _, err := querier.Exec(ctx, dropSlotsSQL); err != nil {
+	if _, err := querier.Exec(ctx, dropSlotsSQL, dialect.Adapter); err != nil {
 		return fmt.Errorf("drop the inherited replication slots: %w", err)
 	}
 	return nil

@@ -19,6 +19,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -138,6 +139,10 @@ func (s *Service) dumpCurrentSnapshot(
 	if err := connection.QueryRow(ctx, nullableColumnsScriptQuery).Scan(&nullableColumnsScript); err != nil {
 		return result, fmt.Errorf("list the inherited columns without NOT NULL: %w", err)
 	}
+	var publicSchemaScript string
+	if err := connection.QueryRow(ctx, publicSchemaScriptQuery).Scan(&publicSchemaScript); err != nil {
+		return result, fmt.Errorf("read the owner and the privileges of schema public: %w", err)
+	}
 	setSearchPaths, err := loadSearchPathEditor(ctx, connection)
 	if err != nil {
 		return result, err
@@ -146,7 +151,7 @@ func (s *Service) dumpCurrentSnapshot(
 	if err != nil {
 		return result, err
 	}
-	result.Script = setSearchPaths(script + nullableColumnsScript + identitiesScript)
+	result.Script = setSearchPaths(script + publicSchemaScript + nullableColumnsScript + identitiesScript)
 	return result, nil
 }
 
@@ -176,6 +181,15 @@ const identitiesScriptQuery = `
 		oid::regclass, original_clause, installed_identity), ''), '')
 	FROM lagproof.replica_identity JOIN pg_class ON oid = table_oid`
 
+// publicSchemaScriptQuery returns the statements that a pg_dump before version 15 omits, because it assumes that schema
+// public has the owner and the privileges of its own version on the target.
+const publicSchemaScriptQuery = `
+	SELECT coalesce(string_agg(format('DO %L;', format('BEGIN %s; EXCEPTION WHEN insufficient_privilege OR undefined_object THEN NULL; END', statement)), ''), '')
+	FROM pg_namespace, unnest(ARRAY[
+		CASE WHEN has_schema_privilege('public', oid, 'CREATE') THEN 'GRANT CREATE ON SCHEMA public TO PUBLIC' END,
+		'ALTER SCHEMA public OWNER TO ' || nspowner::regrole]) AS statement
+	WHERE nspname = 'public' AND statement IS NOT NULL AND current_setting('server_version_num')::integer < 150000`
+
 // nullableColumnsScriptQuery returns the statements that pg_dump omits for a child that has dropped an inherited
 // NOT NULL, which PostgreSQL allows before version 18.
 const nullableColumnsScriptQuery = `
@@ -199,14 +213,18 @@ func runPgDump(
 	if err != nil {
 		return "", err
 	}
+	sessionAttributes := "primary"
+	if dialect.GetVersion(connection.PgConn()) < 14 {
+		sessionAttributes = "read-write"
+	}
 	command := exec.CommandContext(ctx, program, "--schema-only", "--encoding="+encoding,
 		"--quote-all-identifiers", "--no-password",
 		"--no-publications", "--no-subscriptions", "--no-tablespaces", "--exclude-schema="+control.SchemaName,
 		"--no-blobs",
 		"--snapshot="+snapshotName, "--dbname="+dsn)
-	command.Env = append(os.Environ(), "PGPASSWORD="+connectionConfig.Password, "PGTARGETSESSIONATTRS=primary",
+	command.Env = append(os.Environ(), "PGPASSWORD="+connectionConfig.Password, "PGTARGETSESSIONATTRS="+sessionAttributes,
 		"PGAPPNAME="+connectionConfig.RuntimeParams["application_name"],
-		"PGOPTIONS=-c standard_conforming_strings=on -c lc_monetary=C")
+		"PGOPTIONS=-c standard_conforming_strings=on -c default_transaction_read_only=off -c lc_monetary=C")
 	var standardError bytes.Buffer
 	output := &notifyingWriter{onFirstWrite: sync.OnceValue(onOutput)}
 	command.Stdout, command.Stderr = output, &standardError
@@ -243,7 +261,7 @@ func buildPgDumpDSN(dsn string) (string, error) {
 		name, _, _ := strings.Cut(parameter, "=")
 		name = strings.TrimSpace(name)
 		_, isSetting := parsed.RuntimeParams[name]
-		return name == "password" || (isSetting && name != "options")
+		return name == "password" || name == "target_session_attrs" || (isSetting && name != "options")
 	}
 	if match := uriPattern.FindStringSubmatch(dsn); match != nil {
 		return strings.Join(match[1:5], "") + "?" +

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -41,14 +42,14 @@ func buildDefinitionsSQL(state control.State, epoch uint64) string {
 
 // buildBaseSQL returns the script that creates schema lagproof and the publications. It
 // locks none of the application's tables.
-func buildBaseSQL(environment *host.Environment, state control.State, epoch uint64) string {
+func buildBaseSQL(environment *host.Environment, version dialect.Version, state control.State, epoch uint64) string {
 	parts := []string{
-		buildDefinitionsSQL(state, epoch),
+		version.Adapt(buildDefinitionsSQL(state, epoch)),
 		buildMisplacedObjectsFunctionSQL(),
 		control.BuildIdentitySQL(environment.GetOwnCopyIdentity()),
 		publicationsSQL,
 		completeInstallSQL,
-		migrations.BuildRecordSQL(getDefinitionsDigest()),
+		migrations.BuildRecordSQL(getDefinitionsDigest(version)),
 		buildOptionsSQL(environment.Config.Schema),
 	}
 	for _, name := range environment.Config.Schema.Exclude {
@@ -95,7 +96,8 @@ func (s *Service) installBase(ctx context.Context, connection *pgx.Conn) error {
 	if !errors.Is(err, control.ErrNotInstalled) {
 		return err
 	}
-	if _, err := connection.Exec(ctx, buildBaseSQL(s.environment, control.StatePrimary, state.Epoch)); err != nil {
+	script := buildBaseSQL(s.environment, dialect.GetVersion(connection.PgConn()), control.StatePrimary, state.Epoch)
+	if _, err := connection.Exec(ctx, script); err != nil {
 		return fmt.Errorf("create schema lagproof: %w", err)
 	}
 	return nil
@@ -141,9 +143,9 @@ type transactionStarter interface {
 }
 
 // execAtomically runs script so that its failure leaves an enclosing transaction usable.
-func execAtomically(ctx context.Context, starter transactionStarter, script string) error {
+func execAtomically(ctx context.Context, starter transactionStarter, script string, arguments ...any) error {
 	return pgx.BeginFunc(ctx, starter, func(transaction pgx.Tx) error {
-		_, err := transaction.Exec(ctx, script)
+		_, err := transaction.Exec(ctx, script, arguments...)
 		return err
 	})
 }
@@ -151,7 +153,7 @@ func execAtomically(ctx context.Context, starter transactionStarter, script stri
 // createEventTriggers starts the capture of DDL. A role that may not create event triggers migrates
 // without it, which preflight reports.
 func createEventTriggers(ctx context.Context, starter transactionStarter) error {
-	err := execAtomically(ctx, starter, ddl.CreateTriggersSQL)
+	err := execAtomically(ctx, starter, ddl.CreateTriggersSQL, dialect.Adapter)
 	if err != nil && postgres.GetSQLState(err) != pgerrcode.InsufficientPrivilege {
 		return fmt.Errorf("create event triggers: %w", err)
 	}

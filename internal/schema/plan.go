@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
@@ -38,7 +39,7 @@ const PlanHeader = `-- What lagproof start runs on the primary.
 -- Grants: on every copy, lagproof's role is a superuser or has
 --   ALTER ROLE lagproof_role REPLICATION;                          -- and CREATEROLE on a target
 --   GRANT CREATE, TEMPORARY ON DATABASE application_database TO lagproof_role;
---   GRANT SET ON PARAMETER session_replication_role TO lagproof_role;
+--   GRANT SET ON PARAMETER session_replication_role TO lagproof_role;   -- from PostgreSQL 15 on
 --   GRANT pg_read_all_stats, owner_of_the_tables TO lagproof_role;
 --
 -- Each target gets the same objects with a closed fence, the primary's roles, and the output of
@@ -62,9 +63,10 @@ func (s Step) FormatScript() string {
 
 func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, error) {
 	state, _ := s.environment.Topology.Get()
+	version := dialect.GetVersion(connection.PgConn())
 	steps := []Step{{
 		Description: "Create schema lagproof with its tables and functions, and the publications",
-		SQL:         buildBaseSQL(s.environment, control.StatePrimary, state.Epoch),
+		SQL:         buildBaseSQL(s.environment, version, control.StatePrimary, state.Epoch),
 		UndoSQL:     dropPublicationsSQL + dropSchemaSQL,
 	}}
 	tableSteps, err := s.planTables(ctx, connection)
@@ -74,7 +76,7 @@ func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, 
 	slotName := postgres.QuoteLiteral(control.GetSlotName(control.SlotLog, s.environment.GetOwnCopyIdentity()))
 	return append(append(steps, tableSteps...),
 		Step{
-			Description: "Create the event triggers that capture DDL", SQL: ddl.CreateTriggersSQL,
+			Description: "Create the event triggers that capture DDL", SQL: version.Adapt(ddl.CreateTriggersSQL),
 			UndoSQL: ddl.DropTriggersSQL,
 		},
 		Step{

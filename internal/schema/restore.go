@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -61,7 +62,8 @@ func restoreDump(ctx context.Context, environment *host.Environment, transaction
 		return err
 	}
 	state, _ := environment.Topology.Get()
-	if _, err := transaction.Exec(ctx, buildBaseSQL(environment, control.StateCopying, state.Epoch)); err != nil {
+	script := buildBaseSQL(environment, dialect.GetVersion(transaction.Conn().PgConn()), control.StateCopying, state.Epoch)
+	if _, err := transaction.Exec(ctx, script); err != nil {
 		return fmt.Errorf("create schema lagproof: %w", err)
 	}
 	_, err := transaction.Exec(ctx, "INSERT INTO lagproof.role_origin SELECT rolname, false FROM pg_roles")

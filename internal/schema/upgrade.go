@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
@@ -44,8 +45,17 @@ var getUpgradeSQL = sync.OnceValue(func() string {
 	}, "\n")
 })
 
-var getDefinitionsDigest = sync.OnceValue(func() string {
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(getUpgradeSQL())))
+// getDefinitionsDigest differs between dialects, so that a copy gets the definitions of its new version after pg_upgrade.
+func getDefinitionsDigest(version dialect.Version) string {
+	return getDigestsByVersion()[min(version, dialect.Native)]
+}
+
+var getDigestsByVersion = sync.OnceValue(func() map[dialect.Version]string {
+	digests := map[dialect.Version]string{}
+	for version := dialect.Oldest; version <= dialect.Native; version++ {
+		digests[version] = fmt.Sprintf("%x", sha256.Sum256([]byte(version.Adapt(getUpgradeSQL()))))
+	}
+	return digests
 })
 
 // upgrader inspects every new connection of an agent, so that no service uses an outdated schema lagproof, not
@@ -87,14 +97,15 @@ func (u *upgrader) checkOutdated(ctx context.Context, connection *pgconn.PgConn)
 		return false, err
 	}
 	u.installedVersion.Store(int64(installation.GetVersion()))
-	return installation.NeedsUpgrade(getDefinitionsDigest()), nil
+	return installation.NeedsUpgrade(getDefinitionsDigest(dialect.GetVersion(connection))), nil
 }
 
 func (u *upgrader) upgradeSchema(ctx context.Context, connection *pgconn.PgConn) error {
 	if _, err := u.runIfOutdated(ctx, connection, upgradeGateSQL+upgradePrepareSQL); err != nil {
 		return err
 	}
-	hasRun, err := u.runIfOutdated(ctx, connection, getUpgradeSQL()+migrations.BuildRecordSQL(getDefinitionsDigest()))
+	version := dialect.GetVersion(connection)
+	hasRun, err := u.runIfOutdated(ctx, connection, version.Adapt(getUpgradeSQL())+migrations.BuildRecordSQL(getDefinitionsDigest(version)))
 	if hasRun {
 		u.environment.Logger.Info("upgraded schema lagproof", "previous_version", u.installedVersion.Load())
 	}

@@ -60,7 +60,7 @@ func listVariables(t *testing.T, name string) (assignments []string) {
 	if bytes.Contains(script, []byte("Requires root")) && os.Geteuid() != 0 {
 		t.Skip("this script needs root")
 	}
-	for _, majorVersion := range []int{15, 16, 17, 18} {
+	for _, majorVersion := range []int{13, 14, 15, 16, 17, 18} {
 		if variable := fmt.Sprintf("POSTGRES%d_BIN", majorVersion); bytes.Contains(script, []byte(variable)) {
 			assignments = append(assignments, "LAGPROOF_"+variable+"="+pgtest.GetBinDirectory(t, majorVersion))
 		}

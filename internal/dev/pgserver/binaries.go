@@ -32,7 +32,7 @@ func FindBinDirectory(ctx context.Context) (string, error) {
 			return filepath.Abs(directory)
 		}
 	}
-	return "", fmt.Errorf("no initdb in %q: install a PostgreSQL 15 to 18 server, or set %s to its bin directory",
+	return "", fmt.Errorf("no initdb in %q: install a PostgreSQL 13 to 18 server, or set %s to its bin directory",
 		candidates, BinVariable)
 }
 

@@ -103,7 +103,8 @@ func (s *Server) Init(ctx context.Context) error {
 		return err
 	}
 	setPassword := fmt.Sprintf("ALTER ROLE %s PASSWORD %s\n", Superuser, quoteLiteral(s.config.Password))
-	err := s.runProgram(ctx, setPassword, "postgres", "--single", "-F", "-c", "exit_on_error=on", MaintenanceDatabase)
+	err := s.runProgram(ctx, setPassword, "postgres", "--single", "-F", "-c", "exit_on_error=on",
+		"-c", "password_encryption=scram-sha-256", MaintenanceDatabase)
 	if err != nil {
 		return err
 	}
@@ -265,6 +266,7 @@ func (s *Server) writeSettings() error {
 		"log_line_prefix":             "%m [%p] %a ",
 		"log_checkpoints":             "off",
 		"default_text_search_config":  "pg_catalog.english",
+		"password_encryption":         "scram-sha-256",
 		"max_connections":             "300",
 		"max_prepared_transactions":   "16",
 		"max_locks_per_transaction":   "256",

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -61,7 +62,7 @@ func queryFingerprints(
 	if oids != nil && len(oids) == 0 {
 		return nil, nil
 	}
-	rows, _ := querier.Query(ctx, fingerprintsQuery, oids)
+	rows, _ := querier.Query(ctx, fingerprintsQuery, dialect.Adapter, oids)
 	dependsOnRenames := map[uint32]bool{}
 	fingerprints, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (fingerprint Fingerprint, err error) {
 		var isDependent bool

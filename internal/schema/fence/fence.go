@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -97,7 +98,7 @@ END $$;
 // Install creates the objects of the fence after control.Install, and leaves an existing fence in
 // its state. The caller then runs lagproof.fence_table on each user table.
 func Install(ctx context.Context, querier postgres.Querier, options Options) error {
-	if _, err := querier.Exec(ctx, BuildInstallSQL(options)+TableGuardsSQL); err != nil {
+	if _, err := querier.Exec(ctx, BuildInstallSQL(options)+TableGuardsSQL, dialect.Adapter); err != nil {
 		return fmt.Errorf("create the epoch fence: %w", err)
 	}
 	return nil

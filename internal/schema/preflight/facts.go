@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 )
 
 const (
-	minMajorVersion = 15
-	maxMajorVersion = 18
+	minMajorVersion = int(dialect.Oldest)
+	maxMajorVersion = int(dialect.Newest)
 
 	// walSampleDuration is the interval over which the primary's WAL rate is measured.
 	walSampleDuration = 200 * time.Millisecond
