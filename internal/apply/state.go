@@ -38,3 +38,7 @@ func updatePosition(
 	modify(&row)
 	return control.SwapPosition(ctx, querier, expectedState, row)
 }
+
+// ExpectPosition makes the next transaction follow position, which begins a generation at the state that the copy has.
+// lagproof.position enters that generation with the transaction.
+func (p *Pipeline) ExpectPosition(position change.Position) { p.nextPosition = position }

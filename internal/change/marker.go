@@ -3,7 +3,7 @@ package change
 // MarkerKind says how consumers interpret a Marker.
 type MarkerKind string
 
-// Marker kinds. Every kind that is not part of a schema change is the last change of its transaction.
+// Marker kinds. Unless it is part of a schema change or starts its transaction, a marker is the last change of that.
 const (
 	// MarkerCheckpoint is a consistent cut at which every copy seals its hash trees.
 	MarkerCheckpoint MarkerKind = "checkpoint"
@@ -20,6 +20,9 @@ const (
 	// MarkerPrimaryRepair starts a transaction that gives the primary rows which the replicas already have. Appliers
 	// skip it.
 	MarkerPrimaryRepair MarkerKind = "primary_repair"
+	// MarkerGapFill starts the first transaction of a generation if that has the net effect of every transaction since a
+	// point of the previous generation. Its payload is that segment.Point.
+	MarkerGapFill MarkerKind = "gap_fill"
 	// MarkerPreserve names rows of which the primary has a wrong version. Replicas copy theirs to the quarantine.
 	MarkerPreserve MarkerKind = "preserve"
 	// MarkerFinal is the checkpoint that a cutover attempt emits behind the closed fence.

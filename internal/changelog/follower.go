@@ -29,6 +29,9 @@ type ResyncError struct {
 	Generation uint64
 	Position   change.Position
 	Reason     string
+	// IsFilled is true if the log resumes with a change.MarkerGapFill for the follower's position, so that no resync is
+	// needed. That transaction has no ID, and counts as visible in every snapshot; the follower must discard its earlier ones.
+	IsFilled bool
 }
 
 func (e *ResyncError) Error() string {
@@ -228,8 +231,7 @@ func (f *follower) locateStore(
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	case generation > f.after.Generation:
-		err = newResyncError(leader, fmt.Sprintf("generation %d ended because the primary's slot could not continue it",
-			f.after.Generation))
+		err = f.findNextGeneration(ctx, first.Node, leader)
 	case shouldWait && (delayCause != nil || generation < f.after.Generation):
 		err = errors.Join(fmt.Errorf("the leader lacks position %d", f.after.Position+1), delayCause)
 	case generation < f.after.Generation:

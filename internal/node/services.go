@@ -94,7 +94,6 @@ func (s *serviceSet) addLogStore() {
 	store := addService(s, withArgument(logstore.New, recovery.Handler(rollforward.New(s.environment))))
 	if !s.environment.Node.HasRole(config.RoleAgent) {
 		addService(s, cutover.NewResolver)
-		addService(s, withArgument(hasher.NewGapRecorder, store))
 	}
 	s.reporters = append(s.reporters, func(report *status.Report) { report.LogStore = new(store.GetStatus()) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/replica/backfill"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -67,7 +68,8 @@ func (s *Service) publishPosition(row control.PositionRow) {
 func (s *Service) publishCommit(commit apply.Commit) {
 	s.status.Update(func(status *Status) {
 		status.setPosition(commit.Row)
-		status.AppliedChangeCount += int64(commit.Row.AppliedPosition - commit.Row.PreviousPosition)
+		changeCount, _ := changelog.CountChanges(commit.Row.PreviousPosition, commit.Row.AppliedPosition)
+		status.AppliedChangeCount += int64(changeCount)
 		status.BatchCount++
 		if commit.UsedFallback {
 			status.FallbackCount++

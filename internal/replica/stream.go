@@ -155,34 +155,48 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 	}
 	return apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		defer s.startSpeculating(ctx, pipeline)()
-		isInsideTransaction := false
-		var filter primaryRepairFilter
-		err := s.logClient.FollowAndRetain(ctx, start.AppliedPosition, start.Generation, func(fragments []*change.Transaction) error {
-			for _, fragment := range fragments {
-				// A pause inside a transaction would keep its locks.
-				if !isInsideTransaction {
-					if err := s.env.WaitUntilResumed(ctx); err != nil {
-						return err
-					}
-				}
-				isInsideTransaction = fragment.HasMore
-				fragment = filter.filterFragment(fragment)
-				if err := s.preserveRows(ctx, pipeline, fragment); err != nil {
-					return err
-				}
-				if err := pipeline.Append(fragment); err != nil {
-					return err
-				}
-				if err := s.waitAtBreakpoint(ctx, pipeline, fragment); err != nil {
+		return s.feedPipeline(ctx, pipeline, start)
+	})
+}
+
+// feedPipeline follows the log from start, and across each gap that the log has filled.
+func (s *Service) feedPipeline(ctx context.Context, pipeline *apply.Pipeline, start control.PositionRow) error {
+	isInsideTransaction := false
+	var filter primaryRepairFilter
+	handle := func(fragments []*change.Transaction) error {
+		for _, fragment := range fragments {
+			// A pause inside a transaction would keep its locks.
+			if !isInsideTransaction {
+				if err := s.env.WaitUntilResumed(ctx); err != nil {
 					return err
 				}
 			}
-			return nil
-		})
-		if _, isGap := errors.AsType[*changelog.ResyncError](err); isGap {
-			// The copy's position at the end of the log decides whether it has missed anything.
-			return cmp.Or(pipeline.Drain(), err)
+			isInsideTransaction = fragment.HasMore
+			fragment = filter.filterFragment(fragment)
+			if err := s.preserveRows(ctx, pipeline, fragment); err != nil {
+				return err
+			}
+			if err := pipeline.Append(fragment); err != nil {
+				return err
+			}
+			if err := s.waitAtBreakpoint(ctx, pipeline, fragment); err != nil {
+				return err
+			}
 		}
-		return err
-	})
+		return nil
+	}
+	for position, generation := start.AppliedPosition, start.Generation; ; {
+		err := s.logClient.FollowAndRetain(ctx, position, generation, handle)
+		gap, isGap := errors.AsType[*changelog.ResyncError](err)
+		if !isGap {
+			return err
+		}
+		// The copy's position at the end of the log decides whether it has missed anything.
+		if drainError := pipeline.Drain(); drainError != nil || !gap.IsFilled || isInsideTransaction {
+			return cmp.Or(drainError, err)
+		}
+		position, generation = gap.Position, gap.Generation
+		pipeline.ExpectPosition(position)
+		s.cancelBreakpoints()
+	}
 }

@@ -88,6 +88,7 @@ func TestRepairKeepsDuplicatesInAnIndexThatThePrimaryHasReleased(t *testing.T) {
 		pgtest.Exec(t, dsn, `UPDATE pg_index SET indisvalid = false, indisready = false, indislive = false
 			WHERE indexrelid = 'email'::regclass; ANALYZE customer`)
 		pgtest.Exec(t, dsn, "INSERT INTO customer VALUES (2, 'a')")
+		preventGapFill(t, cluster)
 		dropLogSlot(t, cluster)
 	})
 	cluster.WaitForMatch()

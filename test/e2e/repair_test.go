@@ -168,6 +168,7 @@ func TestResyncAfterLostSlotMovesOnlyDifferingRows(t *testing.T) {
 		cluster.InjectFault("kill", node, "--only", "process")
 	}
 	load.WaitForCommits(200)
+	preventGapFill(t, cluster)
 	harness.WaitUntil(t, "the log's slot is dropped", func() bool {
 		return pgtest.QueryValue[bool](t, cluster.GetDSN(0, "onprem"),
 			"SELECT count(pg_drop_replication_slot(slot_name)) > 0 FROM pg_replication_slots WHERE slot_name LIKE "+

@@ -17,7 +17,7 @@ func countReadRows(t *testing.T, dsn, table string) int {
 	return pgtest.QueryValue[int](t, dsn, "SELECT seq_tup_read + coalesce(idx_tup_fetch, 0) FROM pg_stat_user_tables WHERE relname = $1", table)
 }
 
-// The agent returns only after the WAL of the gap is gone, so the site's other log store must have read it.
+// The agent returns only after the WAL of the gap is gone, so the site's other log store must have logged its rows.
 func TestFailoverWithALateAgentReadsOnlyTheRowsOfTheGap(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
@@ -29,7 +29,8 @@ func TestFailoverWithALateAgentReadsOnlyTheRowsOfTheGap(t *testing.T) {
 		cluster.InjectFault("kill", node, "--only", "process")
 	}
 	pgtest.Exec(t, dsn, `DELETE FROM invoice WHERE id <= 3; UPDATE invoice SET content = repeat('y', 9000) WHERE id = 970;
-		INSERT INTO invoice VALUES (2000); INSERT INTO event VALUES (1, 'event-1.'), (2000, 'new')`)
+		INSERT INTO invoice VALUES (2000); INSERT INTO event VALUES (1, 'event-1.'), (2000, 'new');
+		CREATE TEMPORARY TABLE unrelated AS SELECT 1`)
 	gapSegment := pgtest.QueryValue[string](t, dsn, switchSegmentSQL)
 	cluster.InjectFault("failover", "onprem-0", "--only", "database")
 	cluster.InjectFault("start", "onprem-0-standby")
@@ -37,7 +38,7 @@ func TestFailoverWithALateAgentReadsOnlyTheRowsOfTheGap(t *testing.T) {
 	// This update keeps the value that the gap has changed.
 	harness.WaitUntil(t, "the other log store has read the gap", func() bool {
 		_, _ = conn.Exec(t.Context(), "UPDATE invoice SET is_paid = true WHERE id = 970")
-		return strings.Contains(cluster.ReadLog("onprem-0-standby"), "read the WAL of a gap of the log")
+		return strings.Contains(cluster.ReadLog("onprem-0-standby"), "with the rows that changed in the gap")
 	})
 	pgtest.Exec(t, dsn, "ALTER SYSTEM SET wal_keep_size = 0")
 	pgtest.Exec(t, dsn, "SELECT pg_reload_conf()")
@@ -49,12 +50,13 @@ func TestFailoverWithALateAgentReadsOnlyTheRowsOfTheGap(t *testing.T) {
 	cluster.InjectFault("start", "onprem-0")
 	cluster.WaitForMatch()
 
-	// The repair of each replica finds the rows of a table without a key by a scan.
-	initialCounts["event"] += 1002 * (len(harness.Sites) - 1)
 	for table, initialCount := range initialCounts {
 		require.Less(t, countReadRows(t, dsn, table)-initialCount, 500, table)
 	}
-	require.Empty(t, cluster.MustRun("quarantine", "export", "--unproven").Stdout)
+	require.Empty(t, cluster.MustRun("quarantine", "export").Stdout)
+	for _, site := range harness.Sites[1:] {
+		require.NotContains(t, cluster.ReadLog(site+"-0"), "needs a resync")
+	}
 	require.NotContains(t, cluster.MustRun("verify").Stdout, "not yet read from storage")
 	require.Empty(t, cluster.ListMismatches())
 	cluster.RequireIdenticalCopies()

@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	// The WAL names the deleted keys of invoice. Those of rate, whose key is a numeric, and of event are only counted.
+	// The WAL names the deleted keys of invoice. Those of rate and event, which are floating-point numbers, are only counted.
 	gapSchema = `
 		CREATE TABLE invoice (id int PRIMARY KEY, note text, is_paid boolean DEFAULT false, content text);
 		ALTER TABLE invoice ALTER content SET STORAGE EXTERNAL;
 		INSERT INTO invoice SELECT n, format('note-%s.', n), false, CASE WHEN n > 950 THEN repeat('x', 9000) END FROM generate_series(1, 1000) AS n;
-		CREATE TABLE rate AS SELECT n::numeric AS id, format('rate-%s.', n) AS note FROM generate_series(1, 1000) AS n;
+		CREATE TABLE rate AS SELECT n::float8 AS id, format('rate-%s.', n) AS note FROM generate_series(1, 1000) AS n;
 		ALTER TABLE rate ADD PRIMARY KEY (id);
-		CREATE TABLE event AS SELECT n AS id, format('event-%s.', n) AS note FROM generate_series(1, 1000) AS n;
+		CREATE TABLE event AS SELECT n::float8 AS id, format('event-%s.', n) AS note FROM generate_series(1, 1000) AS n;
 		CREATE TABLE draft (id int PRIMARY KEY);
 		INSERT INTO draft VALUES (1), (2);`
 	gapDigestSQL = `
@@ -64,6 +64,11 @@ func runWithoutLogStores(cluster *harness.Cluster, action func()) {
 func killAgentAfterRestart(t *testing.T, cluster *harness.Cluster) {
 	cluster.InjectFault("kill", "onprem-0", "--only", "process")
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "SELECT lagproof.confirm_start()")
+}
+
+// preventGapFill makes the current gap one that only a resync can close, without writing a row of the application.
+func preventGapFill(t *testing.T, cluster *harness.Cluster) {
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "VACUUM FULL lagproof.marker")
 }
 
 func dropLogSlot(t *testing.T, cluster *harness.Cluster) {
@@ -213,6 +218,7 @@ func TestChangedRowWithoutAKeyIsNoDeleteOfTheGap(t *testing.T) {
 	runWithoutLogStores(cluster, func() {
 		pgtest.Exec(t, dsn, "INSERT INTO event SELECT generate_series(2001, 2500)")
 		pgtest.Exec(t, dsn, "DELETE FROM event WHERE id > 2000")
+		preventGapFill(t, cluster)
 		filedamage.FindHeap(t, cluster, "onprem", "event").ModifyContentWithoutAgent(func(content []byte) {
 			filedamage.FindText(t, content, "event-500.")[0] ^= 1
 		})

@@ -18,6 +18,7 @@ func TestReplicaRewoundToBeforeItsResyncReportsNoPositionUntilRepaired(t *testin
 		cluster.InjectFault("kill", node, "--only", "process")
 	}
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "UPDATE shipment SET status = 'never logged' WHERE id = 1")
+	preventGapFill(t, cluster)
 	cluster.InjectFault("failover", "onprem-0")
 	for _, node := range sourceLogStores {
 		cluster.InjectFault("start", node)

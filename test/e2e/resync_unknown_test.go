@@ -90,7 +90,7 @@ func TestGapNeverLosesOrResurrectsAnAcknowledgedRow(t *testing.T) {
 		}},
 	}, {
 		{name: "rewrite without a key", idType: "int", gapSQL: []string{gapUpdateSQL, gapRewriteSQL}, isDamaged: true, outcome: outcomeUnproven},
-		{name: "key that the WAL does not name", idType: "numeric PRIMARY KEY", isDamaged: true, outcome: outcomeUnproven, gapSQL: []string{
+		{name: "key that the WAL does not name", idType: "float8 PRIMARY KEY", isDamaged: true, outcome: outcomeUnproven, gapSQL: []string{
 			gapUpdateSQL, gapDeleteSQL, gapRewriteSQL,
 		}},
 		{name: "deleted former key", isDamaged: true, outcome: outcomeUnproven, gapSQL: []string{

@@ -59,21 +59,6 @@ func CreateSlot(ctx context.Context, querier postgres.Querier, name string) (cha
 	return cursor, WaitForOpenTransactions(ctx, querier)
 }
 
-// TryCreateSlot creates the slot unless that takes longer than timeout. The caller must still call CreateSlot.
-func TryCreateSlot(ctx context.Context, querier postgres.Querier, name string, timeout time.Duration) error {
-	// Cancelling ctx would close the connection.
-	if _, err := querier.Exec(ctx, fmt.Sprint("SET statement_timeout = ", timeout.Milliseconds())); err != nil {
-		return err
-	}
-	err := replaceSlot(ctx, querier, name)
-	if err != nil && postgres.GetSQLState(err) != pgerrcode.QueryCanceled {
-		return fmt.Errorf("create slot %s: %w", name, err)
-	}
-	// A session's settings from its startup packet are its defaults.
-	_, err = querier.Exec(ctx, "RESET statement_timeout")
-	return err
-}
-
 func replaceSlot(ctx context.Context, querier postgres.Querier, name string) error {
 	// Only an invalidated slot is dropped here: a concurrent caller may have just created a valid one.
 	_, err := querier.Exec(

@@ -44,21 +44,3 @@ func TestSlotCreationSurvivesALargeAbortedTransaction(t *testing.T) {
 	require.NoError(t, second.Commit(t.Context()))
 	require.NoError(t, <-result)
 }
-
-func TestBoundedSlotCreationGivesUpBehindAnOpenTransaction(t *testing.T) {
-	t.Parallel()
-	dsn := startSource(t).DSN()
-	creator, writer := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
-	const stateSQL = "SELECT concat(count(*), ' ', current_setting('statement_timeout')) FROM pg_replication_slots WHERE slot_name = 'lagproof_new'"
-	for _, step := range []struct {
-		sql, expectedState string
-		timeout            time.Duration
-	}{{"BEGIN; SELECT pg_current_xact_id()", "0 0", 100 * time.Millisecond}, {"COMMIT", "1 0", testTimeout}} {
-		_, err := writer.Exec(t.Context(), step.sql)
-		require.NoError(t, err)
-		require.NoError(t, TryCreateSlot(t.Context(), creator, "lagproof_new", step.timeout))
-		var state string
-		require.NoError(t, creator.QueryRow(t.Context(), stateSQL).Scan(&state))
-		require.Equal(t, step.expectedState, state)
-	}
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/pg/postgres"
@@ -23,6 +24,8 @@ type anchor struct {
 	recovery.Anchor
 	// Attempt is set at the target of a cutover until its epoch_start marker. The Point then has only a Cursor.
 	Attempt uint64 `json:"attempt,omitempty"`
+	// WALStart, unless it is 0, precedes every write of the transactions that follow the Point. writeAnchor takes it from the slot.
+	WALStart change.LSN `json:"wal_start,omitempty"`
 }
 
 func newAnchor(point segment.Point) anchor { return anchor{Anchor: recovery.Anchor{Point: point}} }
@@ -57,8 +60,12 @@ func (l *lease) writeAnchor(ctx context.Context, value anchor) error {
 		_, err := querier.Exec(ctx, `
 			INSERT INTO lagproof.log_anchor (anchor) VALUES ($1::jsonb || jsonb_build_object(
 				'server_start_time', pg_postmaster_start_time(), 'write_time', now(), 'xid', pg_current_xact_id(),
-				'timeline', `+postgres.TimelineSQL+`))
-			ON CONFLICT (is_singleton) DO UPDATE SET anchor = excluded.anchor`, value)
+				'timeline', `+postgres.TimelineSQL+`, 'wal_start', coalesce(
+					(SELECT to_jsonb(min(restart_lsn) - '0/0') FROM pg_replication_slots
+						WHERE database = current_database() AND confirmed_flush_lsn - '0/0' <= $2::int8 AND NOT temporary
+							AND starts_with(slot_name, 'lagproof_log_')),
+					(SELECT anchor -> 'wal_start' FROM lagproof.log_anchor))))
+			ON CONFLICT (is_singleton) DO UPDATE SET anchor = excluded.anchor`, value, uint64(value.Cursor.CommitLSN))
 		if err != nil {
 			return fmt.Errorf("write lagproof.log_anchor: %w", err)
 		}

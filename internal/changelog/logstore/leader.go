@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/changelog/protocol"
-	"lagproof.dev/lagproof/internal/changelog/recovery"
 	"lagproof.dev/lagproof/internal/changelog/segment"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -21,15 +19,8 @@ import (
 	"lagproof.dev/lagproof/internal/schema/migrations"
 )
 
-// maxSlotCreationDelay is how long the creation of a slot can delay the writes of a primary that has just started.
-const maxSlotCreationDelay = 2 * time.Second
-
 // errNoStartPoint reports that neither the anchor nor the local log belongs to the copy's current epoch.
 var errNoStartPoint = errors.New("the log has no point to continue from")
-
-var errSlotCreationBlocked = errors.New(
-	"creating the slot waits for open or prepared write transactions; see pg_stat_activity and pg_prepared_xacts",
-)
 
 // leader is a store while it holds the lease.
 type leader struct {
@@ -205,69 +196,4 @@ func chooseStart(database databaseState, tail segment.Point) (anchor, error) {
 	default:
 		return anchor{}, errNoStartPoint
 	}
-}
-
-// restartLog replaces the slot. On a primary it begins a generation; elsewhere it prepares for epoch_start.
-func (l *leader) restartLog(ctx context.Context, database databaseState, end segment.Point, cause error) error {
-	if database.row.State == control.StatePrimary {
-		end = l.includeFollowers(database, end)
-		if err := l.recoverPrimary(ctx, database, end); err != nil {
-			return err
-		}
-	}
-	defer time.AfterFunc(queryTimeout, func() {
-		l.state.Update(func(state *storeState) { state.lastError = errSlotCreationBlocked })
-	}).Stop()
-	var next anchor
-	err := l.lease.useConnection(ctx, noTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
-		if err := capture.DropSlot(ctx, querier, l.slotName); err != nil {
-			return err
-		}
-		if database.row.State == control.StatePrimary {
-			if err := l.confirmStartAfterSlot(ctx, querier); err != nil {
-				return err
-			}
-		}
-		if next.Cursor, err = capture.CreateSlot(ctx, querier, l.slotName); err != nil {
-			return err
-		}
-		if err := recovery.ResetLoggedLSN(ctx, querier); err != nil {
-			return err
-		}
-		// If the copy has become primary meanwhile, its epoch_start marker may precede the slot.
-		database.row, err = control.ReadPosition(ctx, querier)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if database.row.State != control.StatePrimary {
-		known, _ := l.env.Topology.Get()
-		next.Attempt = max(known.Cutover.Attempt, database.anchor.Attempt, 1)
-		return l.lease.writeAnchor(ctx, next)
-	}
-
-	applied := segment.Point{Generation: database.row.Generation, Position: database.row.AppliedPosition}
-	var abandoned segment.Point // Only a store that is now unreachable may know this point.
-	if database.fence.Mode == fence.ModeRecovering {
-		abandoned.Generation, abandoned.Position = database.fence.LogEnd.Generation, database.fence.LogEnd.Position
-	}
-	next.Generation, next.Position = protocol.PlanGeneration(applied, database.anchor.Point, end, l.getState().diverged, abandoned)
-	next.Epoch = database.getEpoch()
-	if next.Generation > 1 {
-		l.env.Logger.Warn("starting a new log generation; every copy must resync",
-			"generation", next.Generation, "position", next.Position, "cause", cause.Error())
-	}
-	return l.lease.writeAnchor(ctx, next)
-}
-
-// confirmStartAfterSlot tries to create the slot while writes still wait for the confirmation, so that the gap gets none.
-func (l *leader) confirmStartAfterSlot(ctx context.Context, querier postgres.Querier) error {
-	if isConfirmed, err := fence.IsStartConfirmed(ctx, querier); err != nil || isConfirmed {
-		return err
-	}
-	if err := capture.TryCreateSlot(ctx, querier, l.slotName, maxSlotCreationDelay); err != nil {
-		return err
-	}
-	return fence.ConfirmStart(ctx, querier)
 }

@@ -1,5 +1,7 @@
 package postgres
 
+import "strings"
+
 // TimelineSQL is an expression for the current timeline of a primary.
 const TimelineSQL = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
 
@@ -7,6 +9,9 @@ const TimelineSQL = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bi
 // memory. With debug_logical_replication_streaming the slot writes each change to disk and discards none.
 const decodingWorkaroundSQL = `SELECT count(set_config('debug_logical_replication_streaming', 'immediate', true))
 	WHERE current_setting('server_version_num')::int BETWEEN 180000 AND 180006`
+
+// SlotSessionSQL prepares a replication session for CREATE_REPLICATION_SLOT.
+var SlotSessionSQL = strings.Replace(decodingWorkaroundSQL, "true", "false", 1)
 
 // FormatSlotCreation returns a query that creates a slot and returns its location. moreArguments is empty or starts
 // with a comma.

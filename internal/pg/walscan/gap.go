@@ -23,6 +23,12 @@ type Gap struct {
 // ScanGap reads the commits in [start, end), which follow horizon, as far as the server has their WAL. It passes to visit each
 // of them, and the earlier commits on the way from their first writes. The result is valid after an error too.
 func (s *Server) ScanGap(ctx context.Context, horizon Horizon, start, end change.LSN, visit func(Commit)) (*Gap, error) {
+	return s.scanGap(ctx, horizon, start, end, nil, visit)
+}
+
+func (s *Server) scanGap(
+	ctx context.Context, horizon Horizon, start, end change.LSN, netWrites map[uint32]*NetWrites, visit func(Commit),
+) (*Gap, error) {
 	gap := &Gap{Writes: TableWrites{}}
 	scanStart := min(horizon.WALStart, start)
 	oldestLSN, err := s.FindOldestSegment(ctx, scanStart)
@@ -31,6 +37,7 @@ func (s *Server) ScanGap(ctx context.Context, horizon Horizon, start, end change
 	}
 	scanStart = max(scanStart, oldestLSN)
 	collector := newCommitCollector(s, gap, start, visit)
+	collector.netWrites = netWrites
 	if scanStart <= horizon.InsertLSN {
 		collector.firstWholeXID, collector.lockedOIDs = horizon.NextXID, horizon.Open.LockedOIDs
 	}

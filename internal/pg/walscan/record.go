@@ -23,6 +23,7 @@ const (
 	blockIDLongData    = 254
 	blockIDOrigin      = 253
 	blockIDTopLevelXID = 252
+	blockForkMask      = 0x0F
 	blockHasImage      = 0x10
 	blockIsSameFile    = 0x80
 	imageHasHole       = 0x01
@@ -42,7 +43,10 @@ type record struct {
 	// databaseOID and fileNode are those of the last block.
 	databaseOID, fileNode uint32
 	mainData              []byte
-	firstBlock            uint32
+	// An update has its new row in firstBlock, and its old one in lastBlock. Neither is of the visibility map.
+	firstBlock, lastBlock uint32
+	// firstBlockData has the tuple of an insert.
+	firstBlockData []byte
 }
 
 // decoder reads little-endian values. Beyond the end of data it returns zeros and sets isTruncated.
@@ -156,6 +160,7 @@ func parseRecord(lsn change.LSN, data []byte) (record, error) {
 	}
 	parsed := record{lsn: lsn, xid: binary.LittleEndian.Uint32(data[4:]), info: data[16], manager: data[17]}
 	headers, blockDataLength, mainDataLength := decoder{data: data[recordHeaderSize:]}, 0, 0
+	var firstDataStart, firstDataEnd int
 	for len(headers.data) > blockDataLength+mainDataLength {
 		switch blockID := headers.readUint8(); blockID {
 		case blockIDShortData:
@@ -167,24 +172,24 @@ func parseRecord(lsn change.LSN, data []byte) (record, error) {
 		case blockIDTopLevelXID:
 			headers.readUint32()
 		default:
-			block, length := parsed.readBlockHeader(&headers)
-			if blockDataLength += length; blockID == 0 {
-				parsed.firstBlock = block
+			imageLength, dataLength := parsed.readBlockHeader(&headers)
+			if blockDataLength += imageLength + dataLength; blockID == 0 {
+				parsed.firstBlock, firstDataStart, firstDataEnd = parsed.lastBlock, imageLength, imageLength+dataLength
 			}
 		}
 	}
 	if headers.isTruncated || len(headers.data) != blockDataLength+mainDataLength {
 		return record{}, fmt.Errorf("%w: the record at %s has an unknown layout", ErrUnavailable, lsn)
 	}
-	parsed.mainData = headers.data[blockDataLength:]
+	parsed.mainData, parsed.firstBlockData = headers.data[blockDataLength:], headers.data[firstDataStart:firstDataEnd]
 	return parsed, nil
 }
 
-// readBlockHeader returns the number of a block, and the length of its image and data.
-func (r *record) readBlockHeader(headers *decoder) (block uint32, length int) {
-	flags, length := headers.readUint8(), int(headers.readUint16())
+// readBlockHeader returns the lengths of the image and the data of a block.
+func (r *record) readBlockHeader(headers *decoder) (imageLength, dataLength int) {
+	flags, dataLength := headers.readUint8(), int(headers.readUint16())
 	if flags&blockHasImage != 0 {
-		length += int(headers.readUint16())
+		imageLength = int(headers.readUint16())
 		headers.readUint16() // hole offset
 		if imageFlags := headers.readUint8(); imageFlags&imageHasHole != 0 && imageFlags&imageIsCompressed != 0 {
 			headers.readUint16() // hole length
@@ -194,5 +199,8 @@ func (r *record) readBlockHeader(headers *decoder) (block uint32, length int) {
 		headers.readUint32() // tablespace
 		r.databaseOID, r.fileNode = headers.readUint32(), headers.readUint32()
 	}
-	return headers.readUint32(), length
+	if block := headers.readUint32(); flags&blockForkMask == 0 {
+		r.lastBlock = block
+	}
+	return imageLength, dataLength
 }

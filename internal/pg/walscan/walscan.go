@@ -42,12 +42,15 @@ const (
 	heapHOTUpdate    = 0x40
 	heapMultiInsert  = 0x50
 	heapIsNewPage    = 0x80
+	oldOffsetOffset  = 4
 	newOffsetOffset  = 12
 	heapFlagsOffset  = 7
 	deleteHeaderSize = 8
 	updateHeaderSize = 14
 	deleteHasOldKey  = 0x04
 	updateHasOldKey  = 0x08
+	// deleteCancelsInsert marks the deletion of a speculative insert.
+	deleteCancelsInsert = 0x08
 
 	standbyRunningTransactions = 0x10
 	xlogParameterChange        = 0x60
@@ -75,11 +78,13 @@ var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 type openWrite struct {
 	fileNode uint32
 	// rowIncrement is 1 for an insert and -1 for a delete.
-	rowIncrement         int8
-	isRemoval, isNewFile bool
-	// location is 0 if the change stores no row version.
-	location RowLocation
-	oldKey   []byte
+	rowIncrement                     int8
+	isRemoval, isNewFile, isHeapOnly bool
+	// location is 0 if the change stores no row version, and oldLocation if it replaces none.
+	location, oldLocation RowLocation
+	lsn                   change.LSN
+	// tuple is the old key of a removal, or the row of an insert into a file that NetWrites.KeepsInsertedRows.
+	tuple []byte
 }
 
 // commitCollector adds the writes of the commits from gapStart on to gap.
@@ -88,6 +93,10 @@ type commitCollector struct {
 	gap      *Gap
 	gapStart change.LSN
 	visit    func(Commit)
+	// netWrites, unless it is nil, selects the files to follow, and receives their writes instead of gap.
+	netWrites map[uint32]*NetWrites
+	// committedWrites has those of the current commit.
+	committedWrites []openWrite
 	// The scan has every write of the transactions from firstWholeXID on, unless lacksWrites.
 	firstWholeXID uint64
 	// lockedOIDs has, for some earlier ones, the relations that they can have written before the scan.
@@ -134,7 +143,7 @@ func (c *commitCollector) addRecord(added record) error {
 	case added.manager == managerStorage && operation == storageCreate:
 		data.readUint32() // tablespace
 		if databaseOID, fileNode := data.readUint32(), data.readUint32(); uint64(databaseOID) == c.server.databaseOID {
-			c.addWrite(added.xid, openWrite{fileNode: fileNode, isNewFile: true})
+			c.addWrite(added, openWrite{fileNode: fileNode, isNewFile: true})
 		}
 	case uint64(added.databaseOID) != c.server.databaseOID:
 	case added.manager == managerHeap && operation == heapInsert:
@@ -149,15 +158,15 @@ func (c *commitCollector) addRecord(added record) error {
 			c.addInsert(added, offset)
 		}
 	case added.manager == managerHeap && operation == heapDelete:
-		// The deletion of a speculative insert cancels that insert in the same way.
-		write, _ := c.readRemoval(added, data, deleteHeaderSize, deleteHasOldKey)
-		write.rowIncrement = -1
-		c.addWrite(added.xid, write)
+		write, header := c.readRemoval(added, data, deleteHeaderSize, deleteHasOldKey)
+		if write.rowIncrement = -1; header[heapFlagsOffset]&deleteCancelsInsert == 0 || !c.cancelInsert(added.xid, write) {
+			c.addWrite(added, write)
+		}
 	case added.manager == managerHeap && (operation == heapUpdate || operation == heapHOTUpdate):
-		// The first block of the record has the new row.
 		write, header := c.readRemoval(added, data, updateHeaderSize, updateHasOldKey)
 		write.location = newRowLocation(added.firstBlock, binary.LittleEndian.Uint16(header[newOffsetOffset:]))
-		c.addWrite(added.xid, write)
+		write.isHeapOnly = operation == heapHOTUpdate
+		c.addWrite(added, write)
 	}
 	if data.isTruncated {
 		return fmt.Errorf("%w: the record at %s is shorter than its type requires", ErrUnavailable, added.lsn)
@@ -166,10 +175,32 @@ func (c *commitCollector) addRecord(added record) error {
 }
 
 func (c *commitCollector) addInsert(insert record, offset uint16) {
-	c.addWrite(insert.xid, openWrite{fileNode: insert.fileNode, rowIncrement: 1, location: newRowLocation(insert.firstBlock, offset)})
+	write := openWrite{fileNode: insert.fileNode, rowIncrement: 1, location: newRowLocation(insert.firstBlock, offset)}
+	if file := c.netWrites[insert.fileNode]; file != nil && file.KeepsInsertedRows {
+		write.tuple = slices.Clone(insert.firstBlockData)
+	}
+	c.addWrite(insert, write)
 }
 
-func (c *commitCollector) addWrite(xid uint32, write openWrite) {
+// cancelInsert forgets the speculative insert that deletion undoes, because another transaction can reuse its location at once.
+func (c *commitCollector) cancelInsert(xid uint32, deletion openWrite) (isFound bool) {
+	writes := c.openWrites[xid]
+	for index, write := range slices.Backward(writes) {
+		if write.fileNode == deletion.fileNode && write.location == deletion.oldLocation {
+			c.openWrites[xid] = slices.Delete(writes, index, index+1)
+			c.locationCount--
+			return true
+		}
+	}
+	return false
+}
+
+func (c *commitCollector) addWrite(source record, write openWrite) {
+	if c.netWrites != nil && c.netWrites[write.fileNode] == nil {
+		return
+	}
+	xid := source.xid
+	write.lsn = source.lsn
 	if c.locationCount++; c.locationCount > maxLocationCount {
 		c.lacksWrites = true
 		return
@@ -186,9 +217,13 @@ func (c *commitCollector) readRemoval(removal record, data *decoder, headerSize 
 	const sliceSize = 24
 	header = data.readBytes(headerSize)
 	write := openWrite{fileNode: removal.fileNode, isRemoval: len(data.data) > 0}
+	write.oldLocation = newRowLocation(removal.lastBlock, binary.LittleEndian.Uint16(header[oldOffsetOffset:]))
+	if c.netWrites != nil {
+		oldKeyFlag |= oldKeyFlag >> 1 // the flag of a whole old row
+	}
 	if header[heapFlagsOffset]&oldKeyFlag != 0 && c.oldKeyBytes < maxOldKeyBytes {
 		c.oldKeyBytes += len(data.data) + sliceSize
-		write.oldKey = slices.Clone(data.data)
+		write.tuple = slices.Clone(data.data)
 	}
 	return write, header
 }
@@ -204,6 +239,10 @@ func (c *commitCollector) endTransaction(xid uint32, isInGap bool) {
 		c.locationCount -= len(writes)
 		return
 	}
+	if c.netWrites != nil {
+		c.committedWrites = append(c.committedWrites, writes...)
+		return
+	}
 	for _, write := range writes {
 		sum := c.gap.Writes[write.fileNode]
 		if sum == nil {
@@ -214,8 +253,8 @@ func (c *commitCollector) endTransaction(xid uint32, isInGap bool) {
 		if write.isRemoval {
 			sum.RemovedCount++
 		}
-		if write.oldKey != nil {
-			sum.OldKeys = append(sum.OldKeys, write.oldKey)
+		if write.tuple != nil {
+			sum.OldKeys = append(sum.OldKeys, write.tuple)
 		}
 		if write.location != 0 {
 			sum.Locations, sum.XIDs = append(sum.Locations, write.location), sum.XIDs.add(c.server.widenXID(xid), compactXIDs)
@@ -266,6 +305,7 @@ func (c *commitCollector) addCommit(committed record, data *decoder) {
 			break
 		}
 	}
+	c.mergeCommittedWrites()
 	c.visit(commit)
 }
 

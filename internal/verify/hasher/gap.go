@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/changelog/capture"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/walscan"
-	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
@@ -39,6 +37,12 @@ func readFirstFragment(
 
 // skipLogGap continues the primary's index where the log resumes.
 func (f *feed) skipLogGap(ctx context.Context, gap *changelog.ResyncError) error {
+	if gap.IsFilled {
+		resumed := f.cursor
+		resumed.Generation, resumed.Position, resumed.IsCheckpoint = gap.Generation, gap.Position, false
+		f.index.SetCursor(resumed)
+		return errGapSkipped
+	}
 	first, err := readFirstFragment(ctx, f.service.logClient, gap.Generation, gap.Position)
 	if err != nil {
 		return err
@@ -99,9 +103,6 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 			return err
 		}
 	}
-	if !evidence.IsComplete() && f.hasLoggedCursor() {
-		evidence.Gap = cmp.Or(f.service.fetchRecordedGap(ctx, gapBounds{Last: last, End: end}), evidence.Gap)
-	}
 	f.service.env.Logger.Warn("the feed of the digest index has a gap; the rows that were written in it are read again",
 		"cause", cause.Error(), "is_wal_complete", evidence.IsComplete(), "wal_error", walError)
 	horizon.Timeline, horizon.ServerStartTime = probe.timelineID, probe.serverStartTime
@@ -141,20 +142,7 @@ func (f *feed) readGapWAL(
 	if f.hasLoggedCursor() && evidence.HasEveryCommit && last.CommitLSN < end && !hasLastXID {
 		return false, fmt.Errorf("%w: the server's WAL lacks its last transaction, %d at %s", errRebuild, last.XID, last.CommitLSN)
 	}
-	return isInHistory, cmp.Or(f.waitUntilVisible(ctx, invisibleXIDs), err)
-}
-
-// waitUntilVisible waits for committed transactions, which can still be waiting for the synchronous standby.
-func (f *feed) waitUntilVisible(ctx context.Context, xids []change.XID) error {
-	for len(xids) > 0 {
-		current, err := snapshot.ReadCurrent(ctx, f.service.pool)
-		if xids = slices.DeleteFunc(xids, current.IsVisible); err != nil || len(xids) > 0 {
-			if err := cmp.Or(err, host.Sleep(ctx, visibilityPollInterval)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return isInHistory, cmp.Or(snapshot.WaitUntilVisible(ctx, f.service.pool, invisibleXIDs), err)
 }
 
 // hasLoggedCursor reports whether the cursor names a transaction of the log, which unlike a slot outlives a restore.

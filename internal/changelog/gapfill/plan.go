@@ -1,0 +1,181 @@
+// Package gapfill replaces the transactions that a lost slot did not deliver by one with their net effect.
+//
+// The WAL of the gap names the rows that it removed and the locations of those that it left. The snapshot of the new slot has
+// the values of the latter. So the result has no row that the gap did not write, and cannot spread damage to another.
+package gapfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/capture"
+	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
+	"lagproof.dev/lagproof/internal/pg/walscan"
+)
+
+const component = "gap fill"
+
+// Request describes a gap.
+type Request struct {
+	Database postgres.Database
+	// Exclusions is schema.exclude.
+	Exclusions []string
+	// Base is the last transaction before the gap.
+	Base segment.Point
+	// WALStart, unless it is 0, precedes every write of the gap.
+	WALStart change.LSN
+	// Slot follows the gap. It must stay open until ReadFragments has returned.
+	Slot *capture.ExportedSlot
+}
+
+// Fill is a transaction whose rows have not been read yet.
+type Fill struct {
+	// Cursor is where the slot continues it.
+	Cursor change.Cursor
+	// ChangeCount includes the change.MarkerGapFill.
+	ChangeCount int
+
+	request Request
+	tables  []*tablePlan
+}
+
+// gapWrites has the net writes of a gap.
+type gapWrites struct {
+	byFileNode map[uint32]*walscan.NetWrites
+	// markers and classes are those of lagproof.marker and pg_class.
+	markers, classes walscan.NetWrites
+}
+
+// Plan reads the WAL of the gap. It fails unless that proves which rows have changed, and nothing else has.
+func Plan(ctx context.Context, request Request) (*Fill, error) {
+	connection, err := postgres.Connect(ctx, request.Database, component)
+	if err != nil {
+		return nil, err
+	}
+	defer postgres.Close(connection)
+	// The exported snapshot may be read only after scanWAL, and equals this one in every table that the fill accepts.
+	current, err := catalog.LoadFingerprints(ctx, connection, request.Exclusions)
+	if err != nil {
+		return nil, err
+	}
+	fill := &Fill{request: request, ChangeCount: 1}
+	writes, err := fill.scanWAL(ctx, connection, current)
+	if err != nil {
+		return nil, err
+	}
+	for _, tuple := range writes.markers.InsertedRows {
+		// The emitter of such a marker repeats it.
+		if kind := walscan.DecodeMarkerKind(tuple); kind != change.MarkerCheckpoint && kind != change.MarkerBarrier {
+			return nil, fmt.Errorf("the gap has a marker of kind %q", kind)
+		}
+	}
+	options := pgx.TxOptions{
+		BeginQuery: "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + postgres.QuoteLiteral(request.Slot.SnapshotName),
+	}
+	err = pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error { return fill.planTables(ctx, transaction, writes) })
+	if err != nil {
+		return nil, err
+	}
+	return fill, nil
+}
+
+// scanWAL sets f.Cursor, and returns once every transaction of the gap is visible.
+func (f *Fill) scanWAL(ctx context.Context, connection *pgx.Conn, tables []catalog.Fingerprint) (*gapWrites, error) {
+	writes := &gapWrites{markers: walscan.NetWrites{KeepsInsertedRows: true}}
+	var markerFileNode, classFileNode uint32
+	err := connection.QueryRow(ctx, "SELECT pg_relation_filenode('lagproof.marker'), pg_relation_filenode('pg_class')").
+		Scan(&markerFileNode, &classFileNode)
+	if err != nil {
+		return nil, err
+	}
+	writes.byFileNode = map[uint32]*walscan.NetWrites{markerFileNode: &writes.markers, classFileNode: &writes.classes}
+	for _, table := range tables {
+		writes.byFileNode[table.FileNode] = &walscan.NetWrites{}
+	}
+	earlier, err := snapshot.ReadCurrent(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	server, err := walscan.Open(ctx, f.request.Database)
+	if err != nil {
+		return nil, err
+	}
+	base, hasBase := f.request.Base.Cursor, false
+	f.Cursor = change.Cursor{CommitLSN: f.request.Slot.StartLSN, CommitMicroseconds: base.CommitMicroseconds}
+	var invisibleXIDs []change.XID
+	err = server.ScanNetWrites(ctx, f.request.WALStart, base.CommitLSN+1, f.Cursor.CommitLSN, writes.byFileNode, func(commit walscan.Commit) {
+		hasBase = hasBase || base == change.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
+		f.Cursor.CommitMicroseconds = commit.Time.UnixMicro()
+		if !earlier.IsVisible(change.XID(commit.XID)) {
+			invisibleXIDs = append(invisibleXIDs, change.XID(commit.XID))
+		}
+	})
+	if err != nil {
+		return nil, err
+	} else if !hasBase {
+		return nil, fmt.Errorf("the server's WAL lacks the last logged transaction, %d at %s", base.XID, base.CommitLSN)
+	} else if writes.markers.IsNewFile || writes.classes.IsNewFile {
+		return nil, errors.New("the gap has rewritten lagproof.marker or pg_class")
+	}
+	return writes, snapshot.WaitUntilVisible(ctx, connection, invisibleXIDs)
+}
+
+// planTables runs in the exported snapshot.
+func (f *Fill) planTables(ctx context.Context, transaction pgx.Tx, writes *gapWrites) error {
+	fingerprints, err := catalog.LoadFingerprints(ctx, transaction, f.request.Exclusions)
+	if err != nil {
+		return err
+	}
+	alteredOIDs, err := listAlteredRelations(ctx, transaction, &writes.classes)
+	if err != nil {
+		return err
+	}
+	writtenByOID := map[uint32]catalog.Fingerprint{}
+	for _, fingerprint := range fingerprints {
+		switch net := writes.byFileNode[fingerprint.FileNode]; {
+		case !fingerprint.IsPublished:
+		case net == nil || net.IsNewFile || slices.Contains(alteredOIDs, fingerprint.OID):
+			return fmt.Errorf("table %s has been altered, truncated or rewritten since the gap began", fingerprint.Name)
+		case len(net.Versions) > 0 || net.Removed.RemovedCount > 0:
+			writtenByOID[fingerprint.OID] = fingerprint
+		}
+	}
+	tables, err := catalog.LoadTablesByOID(ctx, transaction, slices.Collect(maps.Keys(writtenByOID)))
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		fingerprint := writtenByOID[table.OID]
+		plan, err := planTable(ctx, transaction, table, fingerprint, writes.byFileNode[fingerprint.FileNode])
+		if err != nil {
+			return err
+		}
+		f.tables, f.ChangeCount = append(f.tables, plan), f.ChangeCount+plan.countChanges()
+	}
+	return nil
+}
+
+// listAlteredRelations returns the relations whose row of pg_class the gap wrote. That shows a change of a table's file even
+// if an earlier transaction created the file, as with pg_repack.
+func listAlteredRelations(ctx context.Context, querier postgres.Querier, classes *walscan.NetWrites) ([]uint32, error) {
+	ctids := formatLocations(slices.Collect(maps.Keys(classes.Versions)))
+	rows, _ := querier.Query(ctx, "SELECT oid FROM pg_class WHERE ctid = ANY ($1::text[]::tid[])", ctids)
+	return pgx.CollectRows(rows, pgx.RowTo[uint32])
+}
+
+func formatLocations(locations []walscan.RowLocation) []string {
+	ctids := make([]string, len(locations))
+	for index, location := range locations {
+		ctids[index] = location.String()
+	}
+	return ctids
+}

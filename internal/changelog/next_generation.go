@@ -1,0 +1,50 @@
+package changelog
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/protocol"
+	"lagproof.dev/lagproof/internal/changelog/segment"
+	"lagproof.dev/lagproof/internal/config"
+)
+
+// findNextGeneration returns the *ResyncError of a follower whose generation has ended, unless a call to store fails.
+func (f *follower) findNextGeneration(ctx context.Context, store config.Node, description protocol.Description) error {
+	reason := fmt.Sprintf("generation %d ended because the primary's slot could not continue it", f.after.Generation)
+	index := slices.IndexFunc(description.Ranges, func(stored segment.Range) bool {
+		return stored.Generation == f.after.Generation+1 && stored.After < stored.Through
+	})
+	if index < 0 {
+		return newResyncError(description, reason)
+	}
+	start := segment.Point{Generation: f.after.Generation + 1, Position: description.Ranges[index].After}
+	var base segment.Point
+	request := protocol.FollowRequest{After: start, Through: start.Position + 1}
+	err := protocol.ReceiveBlocks(ctx, f.env.Client, store, request, func(block segment.Block) error {
+		fragments, err := new(segment.Decoder).DecodeBlock(block)
+		if err != nil {
+			return err
+		} else if marker := fragments[0].Changes[0].Marker; marker != nil && marker.Kind == change.MarkerGapFill {
+			return json.Unmarshal(marker.Payload, &base)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if base.Generation != f.after.Generation || base.Position != f.after.Position || f.contradicts(base) {
+		return newResyncError(description, reason)
+	}
+	return &ResyncError{Generation: start.Generation, Position: start.Position, Reason: reason, IsFilled: true}
+}
+
+// contradicts reports whether the node has received another transaction at the position of point.
+func (f *follower) contradicts(point segment.Point) bool {
+	return slices.ContainsFunc([]segment.Point{f.after, f.Witness.GetLatest()}, func(received segment.Point) bool {
+		return received.Position == point.Position && received.Cursor.XID != 0 && received.Cursor != point.Cursor
+	})
+}
