@@ -149,7 +149,7 @@ func newStatusSample(cluster *status.Cluster) statusSample {
 // runMonitor records the status every second until ctx ends.
 func runMonitor(ctx context.Context, p *plan, _ []string) error {
 	// An agent that is down or has lost its disk reports no match, so the monitor remembers each shard's last one.
-	matchTimes := map[string]time.Time{}
+	matchTimes, copyStates := map[string]time.Time{}, map[string]copyState{}
 	for host.Sleep(ctx, time.Second) == nil {
 		startTime := time.Now()
 		cluster, err := p.getStatus(ctx)
@@ -167,7 +167,7 @@ func runMonitor(ctx context.Context, p *plan, _ []string) error {
 			}
 		}
 		sample.CommandSeconds = time.Since(startTime).Seconds()
-		if err := p.appendRecord(statusFileName, sample); err != nil {
+		if err := errors.Join(p.appendRecord(statusFileName, sample), p.recordCopyStates(cluster, copyStates)); err != nil {
 			return err
 		}
 	}

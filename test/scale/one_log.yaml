@@ -17,7 +17,7 @@ password: replace-this-password
 shipments: 20000000
 documents: 300000
 memory_limits: {onprem: 10GiB, cloud-a: 10GiB, cloud-b: 7GiB, cloud-c: 7GiB}
-terminals: {reads_per_write: 1, two_row_percent: 10, jobs: [partitions]}
+terminals: {reads_per_write: 1, two_row_percent: 10, sequences: 5000, jobs: [partitions, sequences, long_transactions]}
 changes_per_second: 7500
 connections: 800
 scans_per_transaction: 1

@@ -14,6 +14,7 @@ import (
 const (
 	stepFileName     = "steps.jsonl"
 	statusFileName   = "status.jsonl"
+	copyFileName     = "copies.jsonl"
 	loadFileTemplate = "load-%s.jsonl"
 	hostFileTemplate = "host-%s.jsonl"
 	// checkFileTemplate has the stepRecord of a client host's check of its acknowledged transactions.

@@ -26,6 +26,9 @@ var terminalJobs = map[string]terminalJob{
 	"long_transactions": {time.Millisecond, func() []string {
 		return []string{fmt.Sprintf("UPDATE invoice SET amount = amount + 1 WHERE id = 1; SELECT pg_sleep(%d)", 3+rand.IntN(8))}
 	}},
+	"sequences": {time.Second, func() []string {
+		return []string{"SELECT count(nextval(seqrelid)) FROM pg_sequence WHERE seqrelid::regclass::text LIKE 'counter%'"}
+	}},
 	"batches": {2 * time.Minute, func() []string {
 		return []string{"UPDATE invoice SET amount = amount + 1 WHERE id > 1"}
 	}},

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -81,6 +82,9 @@ func (p *plan) fillTerminalTables(ctx context.Context, shardIndex int, server *p
 			_, err := pool.Exec(ctx, statement, arguments...)
 			return err
 		})
+	}
+	for index := range p.Terminals.SequenceCount {
+		execute("CREATE SEQUENCE counter_" + strconv.Itoa(index))
 	}
 	// One connection writes the documents, because more would only wait for the index of their TOAST relation.
 	group.Go(func() error { return p.copyDocuments(ctx, pool, shardIndex) })

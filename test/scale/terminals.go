@@ -13,6 +13,8 @@ type terminalWorkload struct {
 	ReadsPerWrite int `yaml:"reads_per_write"`
 	// TwoRowPercent of the writing transactions update a shipment and insert a scan. The others do one of the two.
 	TwoRowPercent int `yaml:"two_row_percent"`
+	// SequenceCount is the number of sequences in each shard, which the job "sequences" advances.
+	SequenceCount int `yaml:"sequences"`
 	// Jobs names the elements of terminalJobs that run beside the terminals.
 	Jobs []string `yaml:"jobs"`
 }
