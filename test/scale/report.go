@@ -118,9 +118,13 @@ func writeReport(_ context.Context, p *plan, _ []string) error {
 	}
 	hostSamples, hostErr := readRecords[hostSample](getPattern(hostFileTemplate))
 	printWaitEvents(reported, hostSamples)
+	copySamples, copyErr := readRecords[copySample](filepath.Join(p.outputDirectory, copyFileName))
+	if index := slices.IndexFunc(records, func(record stepRecord) bool { return record.Name == "copy" }); index >= 0 {
+		p.printCopyPhases(records[index], copySamples, hostSamples)
+	}
 	p.printHostUse(records, hostSamples)
 	printStageTimes(records, hostSamples)
-	return errors.Join(checkErr, hostErr, printTimings(records), p.writeTimeline(records, statusSamples, loadSamples))
+	return errors.Join(checkErr, hostErr, copyErr, printTimings(records), p.writeTimeline(records, statusSamples, loadSamples))
 }
 
 func printTableHeader(columns ...string) {

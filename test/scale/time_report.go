@@ -25,28 +25,35 @@ func (p *plan) printHostUse(steps []stepRecord, samples []hostSample) {
 	for _, step := range steps {
 		stepSamples := selectSamples(samples, step)
 		for _, key := range slices.Sorted(maps.Keys(hostGroups)) {
-			var sums [7]float64
-			var sampleCount float64
-			for _, sample := range stepSamples {
-				if !slices.Contains(hostGroups[key], sample.Host) {
-					continue
-				}
-				sampleCount++
-				for index, value := range []float64{
-					float64(sample.BusyPercent), float64(sample.IOWaitPercent), float64(sample.StealPercent),
-					float64(sample.SentBytes) / 1e6, float64(sample.ReceivedBytes) / 1e6,
-					float64(sample.DiskReadBytes) / 1e6, float64(sample.DiskWrittenBytes) / 1e6,
-				} {
-					sums[index] += value
-				}
-			}
-			if sampleCount > 0 {
-				fmt.Printf("| %s | %s | %.0f%% | %.0f%% | %.0f%% | %.0f | %.0f | %.0f | %.0f |\n", step.Name, key,
-					sums[0]/sampleCount, sums[1]/sampleCount, sums[2]/sampleCount, sums[3]/sampleCount,
-					sums[4]/sampleCount, sums[5]/sampleCount, sums[6]/sampleCount)
-			}
+			use := getMeanUse(stepSamples, hostGroups[key])
+			fmt.Printf("| %s | %s | %.0f%% | %.0f%% | %.0f%% | %.0f | %.0f | %.0f | %.0f |\n", step.Name, key,
+				use.busyPercent, use.ioWaitPercent, use.stealPercent,
+				use.sentBytes/1e6, use.receivedBytes/1e6, use.readBytes/1e6, use.writtenBytes/1e6)
 		}
 	}
+}
+
+// hostUse has the means of the fields of hostSample.
+type hostUse struct {
+	busyPercent, ioWaitPercent, stealPercent          float64
+	sentBytes, receivedBytes, readBytes, writtenBytes float64
+}
+
+func getMeanUse(samples []hostSample, hostNames []string) (use hostUse) {
+	samples = slices.DeleteFunc(slices.Clone(samples), func(sample hostSample) bool {
+		return !slices.Contains(hostNames, sample.Host)
+	})
+	sampleCount := float64(len(samples))
+	for _, sample := range samples {
+		use.busyPercent += float64(sample.BusyPercent) / sampleCount
+		use.ioWaitPercent += float64(sample.IOWaitPercent) / sampleCount
+		use.stealPercent += float64(sample.StealPercent) / sampleCount
+		use.sentBytes += float64(sample.SentBytes) / sampleCount
+		use.receivedBytes += float64(sample.ReceivedBytes) / sampleCount
+		use.readBytes += float64(sample.DiskReadBytes) / sampleCount
+		use.writtenBytes += float64(sample.DiskWrittenBytes) / sampleCount
+	}
+	return use
 }
 
 // printStageTimes shows, for each step, site and stage, the mean number of goroutines and backends in each activity.
