@@ -49,6 +49,8 @@ type activity struct {
 	// one, whether or not it has ended: a client that sends each statement after the result of the last gives ages that
 	// are inversely proportional to its throughput, also if it only reads.
 	statements, sessions ageSum
+	// sessionCount counts the sessions that began a statement in the second before a sample.
+	sessionCount float64
 	// transactionCount is the number of transaction IDs that the application used in duration.
 	transactionCount int64
 	duration         time.Duration
@@ -58,6 +60,7 @@ func (a *activity) add(other activity) {
 	a.sampleCount += other.sampleCount
 	a.statements.add(other.statements)
 	a.sessions.add(other.sessions)
+	a.sessionCount += other.sessionCount
 	a.transactionCount += other.transactionCount
 	a.duration += other.duration
 }
@@ -116,7 +119,7 @@ func (c *controller) endCycle(readRate float64) {
 			c.rate = c.getGrownRate(readRate)
 		}
 		needsObservation = isSevere || c.writeCost.weight < startWeight
-		if c.queue.recordCycle(c.cycle.statements); c.queue.isDraining() {
+		if c.queue.recordCycle(c.cycle); c.queue.isDraining() {
 			c.rate = c.minRate
 		}
 		c.rate = max(c.minRate, min(c.rate, c.writeCost.findMaxRate(throughputTolerance),

@@ -7,6 +7,12 @@ const (
 	// recovered once they take less than recoveredLatencyFactor times as long.
 	queueLatencyFactor     = 2.5
 	recoveredLatencyFactor = 1.5
+	// Requests wait in the clients only once their connections are all in use, and a pause drains a short queue in the
+	// server. So a queue also needs that share of the sessions to be in a transaction, or statements of that age.
+	// It has ended once both are below recoveredSaturation times their limit.
+	saturatedSessionShare = 0.5
+	saturatedAgeSeconds   = 0.1
+	recoveredSaturation   = 0.5
 	// These are the weights of one cycle in the recent latency, and in a usual latency that is lower or higher than that.
 	recentWeight, risingWeight, fallingWeight = 0.3, 0.01, 0.1
 	// A latency that maxDrainCycleCount cycles at the minimum rate do not lower is the application's own.
@@ -26,8 +32,9 @@ type queueDetector struct {
 
 func (d *queueDetector) isDraining() bool { return d.drainCycleCount > 0 }
 
-// recordCycle takes the statements of a cycle in which the server was busy.
-func (d *queueDetector) recordCycle(statements ageSum) {
+// recordCycle takes a cycle in which the server was busy.
+func (d *queueDetector) recordCycle(cycle activity) {
+	statements := cycle.statements
 	if statements.count == 0 {
 		return
 	}
@@ -37,12 +44,11 @@ func (d *queueDetector) recordCycle(statements ageSum) {
 	}
 	d.recentLatency += recentWeight * (latency - d.recentLatency)
 	increase := d.recentLatency - d.usualLatency
-	if d.isDraining() {
-		d.continueDrain(increase)
-		return
-	}
+	saturation := max(statements.count/(saturatedSessionShare*cycle.sessionCount), math.Exp(latency)/saturatedAgeSeconds)
 	switch {
-	case increase > math.Log(queueLatencyFactor):
+	case d.isDraining():
+		d.continueDrain(increase, saturation)
+	case saturation >= 1 && increase > math.Log(queueLatencyFactor):
 		d.drainCycleCount = 1
 	case increase > 0:
 		d.usualLatency += risingWeight * increase
@@ -51,10 +57,10 @@ func (d *queueDetector) recordCycle(statements ageSum) {
 	}
 }
 
-func (d *queueDetector) continueDrain(latencyIncrease float64) {
+func (d *queueDetector) continueDrain(latencyIncrease, saturation float64) {
 	d.drainCycleCount++
 	switch {
-	case latencyIncrease < math.Log(recoveredLatencyFactor):
+	case saturation < recoveredSaturation || latencyIncrease < math.Log(recoveredLatencyFactor):
 		d.drainCycleCount = 0
 	case d.drainCycleCount > maxDrainCycleCount:
 		d.drainCycleCount, d.usualLatency = 0, d.recentLatency

@@ -13,6 +13,8 @@ type openLoopServer struct {
 	utilization, maxLoss float64
 	// queueSeconds is the work that has accumulated.
 	queueSeconds float64
+	// standbySeconds is the time that each statement waits for another host.
+	standbySeconds float64
 }
 
 // runCycles returns the mean read rate and the longest queue.
@@ -23,9 +25,12 @@ func (s *openLoopServer) runCycles(cycleCount int) (meanRate, maxQueueSeconds fl
 		loss := s.maxLoss * readRate / linkRate
 		s.queueSeconds = max(s.queueSeconds+(s.utilization+loss-1)*cycleDuration.Seconds(), 0)
 		// The rest of a queue waits in the clients, where the server cannot see it.
-		latency := math.Log(min(serviceSeconds+s.queueSeconds, maxStatementSeconds))
-		s.recordSample(s.newSample(0, latency), &s.paused)
-		s.recordSample(s.newSample(loss, latency+loss), &s.reading)
+		latency := math.Log(min(serviceSeconds+s.standbySeconds+s.queueSeconds, maxStatementSeconds))
+		paused, reading := s.newSample(0, latency), s.newSample(loss, latency+loss)
+		paused.sessionCount = paused.statements.count * maxStatementSeconds / math.Exp(latency)
+		reading.sessionCount = paused.sessionCount
+		s.recordSample(paused, &s.paused)
+		s.recordSample(reading, &s.reading)
 		s.endCycle(readRate)
 		meanRate, maxQueueSeconds = meanRate+readRate/float64(cycleCount), max(maxQueueSeconds, s.queueSeconds)
 	}
@@ -49,5 +54,13 @@ func TestQueueThatReadsDoNotCauseLimitsThemOnlyBriefly(t *testing.T) {
 	require.InDelta(t, server.minRate, server.rate, 0)
 	server.runCycles(maxDrainCycleCount + 10)
 	meanRate, _ := server.runCycles(200)
+	require.Greater(t, meanRate, 0.9*linkRate)
+}
+
+func TestLatencyThatLeavesMostSessionsIdleIsNoQueue(t *testing.T) {
+	server := &openLoopServer{simulation: newSimulation(), utilization: 0.5}
+	server.runCycles(100)
+	server.standbySeconds = 0.025
+	meanRate, _ := server.runCycles(maxDrainCycleCount)
 	require.Greater(t, meanRate, 0.9*linkRate)
 }

@@ -20,8 +20,8 @@ const (
 
 const nextXIDSQL = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint, clock_timestamp()"
 
-// statementsSQL returns the two ageSums of activity, and its own duration. An age is the time since the start of a
-// session's last statement. It leaves out ages that say nothing about the current load. Only the application name tells
+// statementsSQL returns the two ageSums and the sessionCount of activity, and its own duration. An age is the time since the
+// start of a session's last statement. It leaves out ages that say nothing about the current load. Only the application name tells
 // lagproof's sessions from others of its role, and that is expensive to read, so it weights a random sample of those.
 // Half a millisecond is added to the ages of open transactions, because the ratios of shorter times are mostly noise.
 const statementsSQL = `
@@ -34,20 +34,19 @@ const statementsSQL = `
 			FROM ` + postgres.Backends + `
 			WHERE pg_stat_get_backend_activity_start(backend_id) > (SELECT copy_time - interval '1 s' FROM copied)
 				AND pg_stat_get_backend_userid(backend_id) <> 0 OFFSET 0) AS session
-		WHERE age > 0 AND (is_open OR age < $1) AND backend_pid <> pg_backend_pid()),
+		WHERE age > 0 AND backend_pid <> pg_backend_pid()),
 	application AS (
 		SELECT is_open, age, 1::float8 AS weight FROM recent WHERE NOT has_own_role
 		UNION ALL
 		SELECT is_open, age, weight FROM (
 			SELECT * FROM (
-				SELECT *, greatest(count(*) OVER (PARTITION BY is_open) / 16::float8, 1) AS weight,
-					row_number() OVER (PARTITION BY is_open ORDER BY random())
-				FROM recent WHERE has_own_role) AS numbered
+				SELECT *, greatest(count(*) OVER stratum / 16::float8, 1) AS weight, row_number() OVER (stratum ORDER BY random())
+				FROM recent WHERE has_own_role WINDOW stratum AS (PARTITION BY is_open, is_open OR age < $1)) AS numbered
 			WHERE row_number <= 16 OFFSET 0) AS sampled, pg_stat_get_activity(backend_pid)
 		WHERE NOT starts_with(application_name, '` + postgres.ApplicationNamePrefix + `'))
 	SELECT coalesce(sum(weight) FILTER (WHERE is_open), 0), coalesce(sum(weight * ln(age + 0.0005)) FILTER (WHERE is_open), 0),
 		coalesce(sum(weight) FILTER (WHERE age < $1), 0), coalesce(sum(weight * ln(age)) FILTER (WHERE age < $1), 0),
-		clock_timestamp() - statement_timestamp()
+		coalesce(sum(weight), 0), clock_timestamp() - statement_timestamp()
 	FROM application`
 
 // sampler observes the application of one server. The cost of its queries is at most linear in the number of
@@ -77,7 +76,8 @@ func (s *sampler) readSample(ctx context.Context) (sample activity, err error) {
 	}
 	previousCost := s.statementCost
 	err = s.conn.QueryRow(ctx, statementsSQL, drainDuration.Seconds()).Scan(
-		&sample.statements.count, &sample.statements.logSum, &sample.sessions.count, &sample.sessions.logSum, &s.statementCost)
+		&sample.statements.count, &sample.statements.logSum, &sample.sessions.count, &sample.sessions.logSum,
+		&sample.sessionCount, &s.statementCost)
 	if err != nil {
 		return sample, fmt.Errorf("sample the running statements: %w", err)
 	}

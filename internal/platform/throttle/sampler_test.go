@@ -46,6 +46,7 @@ func TestSamplerSeesTheApplicationOfAnyRoleButNotLagproof(t *testing.T) {
 					isTimely = time.Since(startTime) < time.Second
 				}
 				require.EqualValues(t, min(expectedCount, 1), sample.statements.count, dsn)
+				require.GreaterOrEqual(t, sample.sessionCount, sample.statements.count, dsn)
 				_, err = client.Exec(ctx, "ROLLBACK")
 				require.NoError(t, err)
 			}
