@@ -13,8 +13,8 @@ const (
 	saturatedSessionShare = 0.5
 	saturatedAgeSeconds   = 0.1
 	recoveredSaturation   = 0.5
-	// These are the weights of one cycle in the recent latency, and in a usual latency that is lower or higher than that.
-	recentWeight, risingWeight, fallingWeight = 0.3, 0.01, 0.1
+	// These are the weights of one cycle in a usual latency that is lower or higher than that.
+	risingWeight, fallingWeight = 0.01, 0.1
 	// A latency that maxDrainCycleCount cycles at the minimum rate do not lower is the application's own.
 	maxDrainCycleCount = 25
 )
@@ -23,9 +23,9 @@ const (
 // accumulates requests once reads leave it too little capacity, however small the loss. Its latency is then as high in a
 // pause as outside it. The zero value is ready for use.
 type queueDetector struct {
-	// recentLatency and usualLatency are mean logarithms of the ages of statements, once hasLatency is true.
-	recentLatency, usualLatency float64
-	hasLatency                  bool
+	// usualLatency is a mean logarithm of the ages of statements, once hasLatency is true.
+	usualLatency float64
+	hasLatency   bool
 	// drainCycleCount is the number of cycles since a queue was detected, or 0 if there is none.
 	drainCycleCount int
 }
@@ -40,10 +40,9 @@ func (d *queueDetector) recordCycle(cycle activity) {
 	}
 	latency := statements.logSum / statements.count
 	if !d.hasLatency {
-		d.recentLatency, d.usualLatency, d.hasLatency = latency, latency, true
+		d.usualLatency, d.hasLatency = latency, true
 	}
-	d.recentLatency += recentWeight * (latency - d.recentLatency)
-	increase := d.recentLatency - d.usualLatency
+	increase := latency - d.usualLatency
 	saturation := max(statements.count/(saturatedSessionShare*cycle.sessionCount), math.Exp(latency)/saturatedAgeSeconds)
 	switch {
 	case d.isDraining():
@@ -63,6 +62,6 @@ func (d *queueDetector) continueDrain(latencyIncrease, saturation float64) {
 	case saturation < recoveredSaturation || latencyIncrease < math.Log(recoveredLatencyFactor):
 		d.drainCycleCount = 0
 	case d.drainCycleCount > maxDrainCycleCount:
-		d.drainCycleCount, d.usualLatency = 0, d.recentLatency
+		d.drainCycleCount, d.usualLatency = 0, d.usualLatency+latencyIncrease
 	}
 }
