@@ -56,6 +56,8 @@ type executor struct {
 	// checkedVersions are those of the sources and targets for which the conditions held.
 	checkedVersions versionsByAgent
 	hasRunPauseHook bool
+	// moveChannels is set by the hold. It calls the gateways once for all shards.
+	moveChannels func() error
 }
 
 type commandResult struct {
@@ -198,6 +200,9 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 	case protocol.ActionVote:
 		_, err = voteEndpoint.Call(ctx, client, shard.source, voteRequest{e.request, shard.ready.LogEnd})
 	case protocol.ActionCommit, protocol.ActionAbort:
+		if command.Action == protocol.ActionCommit {
+			e.gateways.startReplay(ctx)
+		}
 		subject, err = "", e.proposeDecision(ctx, command.Action, firstFailure)
 	}
 	e.timings.addDuration(string(command.Action), subject, time.Since(startTime))
@@ -221,9 +226,10 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 
 // holdClients returns once no client of a gateway or of the pooler has an open transaction.
 func (e *executor) holdClients(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return e.runPauseHook(ctx) })
-	group.Go(func() error { return e.gateways.holdTransactions(ctx) })
+	e.moveChannels = sync.OnceValue(func() error { return e.gateways.moveChannels(ctx) })
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return e.runPauseHook(groupContext) })
+	group.Go(func() error { return e.gateways.holdTransactions(groupContext) })
 	return group.Wait()
 }
 
@@ -310,24 +316,32 @@ func (e *executor) expireLeases(ctx context.Context) error {
 }
 
 // checkVerdictLatency aborts, before any client waits, an attempt whose match would exceed the maximum pause.
-// It repeats the trial while that gets much faster, so that the pause does not include the lag that prepareCluster
-// caused.
 func (e *executor) checkVerdictLatency(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, shard := range e.shards {
+		group.Go(func() error { return e.runTrialCheckpoints(ctx, shard.source) })
+	}
+	return group.Wait()
+}
+
+// runTrialCheckpoints repeats the trial while that gets much faster, so that the pause does not include the lag that
+// prepareCluster caused.
+func (e *executor) runTrialCheckpoints(ctx context.Context, source config.Node) error {
+	failureCount := 0
 	for previousDuration := time.Duration(0); ; {
 		var duration time.Duration
 		err := measureDuration(&duration, func() error {
 			ctx, cancel := context.WithTimeout(ctx, e.request.MaxPause)
 			defer cancel()
-			return verifyShards(ctx, e.environment.Config, e.environment.Client, e.shards[0].source.Site)
+			return verifyShard(ctx, e.environment.Client, source)
 		})
-		if err != nil {
-			return fmt.Errorf("a trial checkpoint did not match within the maximum pause of %s: %w",
-				e.request.MaxPause, err)
-		}
-		if previousDuration > 0 && duration > previousDuration*3/4 {
+		if err == nil && previousDuration > 0 && duration > previousDuration*3/4 {
 			return nil
+		} else if err == nil {
+			previousDuration = duration
+		} else if failureCount++; failureCount == maxCheckCount || ctx.Err() != nil {
+			return fmt.Errorf("a trial checkpoint did not match within the maximum pause of %s: %w", e.request.MaxPause, err)
 		}
-		previousDuration = duration
 	}
 }
 

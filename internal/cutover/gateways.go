@@ -137,9 +137,33 @@ func (g *gatewayGroup) holdNodes(ctx context.Context, nodes []config.Node) error
 	return group.Wait()
 }
 
+// moveChannels ignores a gateway that has stopped since its hold, because its sessions have ended.
+func (g *gatewayGroup) moveChannels(ctx context.Context) error {
+	defer func(startTime time.Time) { g.timings.addDuration("match_channels", "", time.Since(startTime)) }(time.Now())
+	for _, result := range gateway.MoveChannelsEndpoint.CallAll(ctx, g.environment.Client, g.listHeldNodes(), rpc.Empty{}) {
+		if result.Err != nil && (rpc.GetCode(result.Err) != rpc.CodeUnavailable || ctx.Err() != nil) {
+			return result.Err
+		}
+	}
+	return nil
+}
+
+// startReplay only saves time after the release, so it waits for no response.
+func (g *gatewayGroup) startReplay(ctx context.Context) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), optionalStepTimeout)
+		defer cancel()
+		gateway.ReplayStatesEndpoint.CallAll(ctx, g.environment.Client, g.listHeldNodes(), rpc.Empty{})
+	}()
+}
+
+func (g *gatewayGroup) listHeldNodes() []config.Node {
+	return slices.Concat(g.localNodes, g.remoteNodes)
+}
+
 // measureRelease records how long each gateway paused each shard. A gateway that does not answer is left out.
 func (g *gatewayGroup) measureRelease(ctx context.Context) {
-	nodes := slices.Concat(g.localNodes, g.remoteNodes)
+	nodes := g.listHeldNodes()
 	for _, result := range gateway.MeasureReleaseEndpoint.CallAll(ctx, g.environment.Client, nodes, g.state.Cutover.Attempt) {
 		for _, release := range result.Response {
 			subject := release.Shard + " at " + result.Node.Name

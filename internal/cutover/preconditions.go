@@ -22,12 +22,41 @@ const (
 	minReportInterval     = 5 * time.Second
 	// checkIdleRatio limits the share of time that the agents spend on the checks of a waiting command.
 	checkIdleRatio = 3
+	// shardReadinessLifetime is how long a check without conditions outweighs a shard's transient ones.
+	shardReadinessLifetime = 20 * time.Second
 )
 
 // promptKinds are the kinds of conditions that leave the statuses promptly by themselves.
 var promptKinds = []readiness.Kind{
 	readiness.KindCluster, readiness.KindCopy, readiness.KindScrub, readiness.KindMismatch,
 }
+
+// mayBeTransient reports whether a busy shard can have condition for a moment, as after DDL or a large transaction.
+func mayBeTransient(condition readiness.Condition) bool {
+	return condition.Shard != "" && slices.Contains([]readiness.Kind{
+		readiness.KindCopy, readiness.KindTransaction, readiness.KindSchema, readiness.KindRole,
+	}, condition.Kind)
+}
+
+// readyTimes holds, by shard, the latest check that found no condition. The attempt checks each shard again.
+type readyTimes map[string]time.Time
+
+// filterConditions records a check of shards, and omits the transient conditions of those that were ready recently.
+func (r readyTimes) filterConditions(shards []config.Shard, conditions []readiness.Condition, now time.Time) []readiness.Condition {
+	for _, shard := range shards {
+		if !slices.ContainsFunc(conditions, func(condition readiness.Condition) bool {
+			return condition.Shard == shard.Name || condition.Shard == ""
+		}) {
+			r[shard.Name] = now
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool {
+		return mayBeTransient(condition) && now.Sub(r[condition.Shard]) < shardReadinessLifetime
+	})
+}
+
+// checkHistory has the readyTimes of the two stages of checkPreconditions.
+type checkHistory struct{ prompt, refreshed readyTimes }
 
 // Readiness is the result of checking the preconditions.
 type Readiness struct {
@@ -47,8 +76,9 @@ func (o *Operator) WaitForPreconditions(ctx context.Context, targetSite string, 
 		return Readiness{}, err
 	}
 	var lastCauses string
+	history := checkHistory{readyTimes{}, readyTimes{}}
 	for lastReportTime := (time.Time{}); ; {
-		state, conditions, delay := o.checkPreconditions(ctx, targetSite)
+		state, conditions, delay := o.checkPreconditions(ctx, targetSite, history)
 		blockers := readiness.FormatLines(conditions)
 		result := Readiness{
 			IsReady: len(blockers) == 0, Blockers: blockers, Conditions: append([]readiness.Condition{}, conditions...),
@@ -97,7 +127,7 @@ func formatBlockers(blockers []string) string {
 // checkPreconditions returns the current state, why targetSite cannot become its primary now, and the least delay
 // before the next check. It makes the agents query their databases unless a condition blocks that this cannot remove.
 func (o *Operator) checkPreconditions(
-	ctx context.Context, targetSite string,
+	ctx context.Context, targetSite string, history checkHistory,
 ) (topology.State, []readiness.Condition, time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
@@ -114,9 +144,10 @@ func (o *Operator) checkPreconditions(
 		return state, nil, 0
 	}
 	conditions := readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
-	if slices.ContainsFunc(conditions, func(condition readiness.Condition) bool {
-		return slices.Contains(promptKinds, condition.Kind)
-	}) {
+	promptConditions := slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool {
+		return !slices.Contains(promptKinds, condition.Kind)
+	})
+	if len(history.prompt.filterConditions(o.Config.Shards, promptConditions, time.Now())) > 0 {
 		return state, conditions, 0
 	}
 	startTime := time.Now()
@@ -126,6 +157,7 @@ func (o *Operator) checkPreconditions(
 	delay := checkIdleRatio * time.Since(startTime)
 	if len(conditions) == 0 {
 		conditions = readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
+		conditions = history.refreshed.filterConditions(o.Config.Shards, conditions, time.Now())
 	}
 	return state, conditions, delay
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
 	"lagproof.dev/lagproof/internal/topology"
@@ -18,8 +20,12 @@ import (
 	"lagproof.dev/lagproof/internal/verify/report"
 )
 
-// maxCheckCount bounds the repetitions of a check during which a copy changed.
-const maxCheckCount = 3
+const (
+	// maxCheckCount bounds the repetitions of a check during which a copy changed.
+	maxCheckCount = 3
+	// transientConditionTimeout is how long an attempt repeats the check of a shard.
+	transientConditionTimeout = 5 * time.Second
+)
 
 // Assessment is what the statuses of some copies say about a cutover.
 type Assessment struct {
@@ -38,20 +44,45 @@ type versionsByAgent map[string]copyVersion
 func (e *executor) establishReadiness(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
-	var agents []config.Node
-	for _, shard := range e.shards {
-		agents = append(agents, shard.source, shard.target)
+	results := make([]checkResult, len(e.shards))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, shard := range e.shards {
+		group.Go(func() (err error) {
+			results[index], err = e.waitUntilShardIsReady(groupContext, []config.Node{shard.source, shard.target})
+			return err
+		})
 	}
-	result, err := e.checkUntilStable(ctx, agents, nil)
-	if err != nil {
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	e.checkedVersions = result.versions
+	var result Assessment
+	e.checkedVersions = versionsByAgent{}
+	for _, shardResult := range results {
+		maps.Copy(e.checkedVersions, shardResult.versions)
+		result.Servers = append(result.Servers, shardResult.Servers...)
+		for _, condition := range shardResult.AcceptedConditions {
+			if !slices.Contains(result.AcceptedConditions, condition) {
+				result.AcceptedConditions = append(result.AcceptedConditions, condition)
+			}
+		}
+	}
 	accepted := readiness.SelectForTarget(result.AcceptedConditions, e.request.TargetSite)
 	attemptContext, configuration := report.NewContext(result.Servers, accepted, e.state), e.environment.Config
 	attemptContext.NotCovered = verify.FetchOmissions(ctx, configuration, e.environment.Client, e.state,
 		configuration.Shards)
 	return report.SaveAttemptContext(ctx, e.environment.Topology, e.request.Attempt, attemptContext)
+}
+
+// waitUntilShardIsReady lets each shard pass at its own time, because many busy ones are never all ready at once.
+func (e *executor) waitUntilShardIsReady(ctx context.Context, agents []config.Node) (checkResult, error) {
+	for deadline := time.Now().Add(transientConditionTimeout); ; {
+		result, err := e.checkUntilStable(ctx, agents, nil)
+		if len(result.blockers) == 0 || time.Now().After(deadline) ||
+			slices.ContainsFunc(result.blockers, func(condition readiness.Condition) bool { return !mayBeTransient(condition) }) ||
+			host.Sleep(ctx, preconditionPollInterval) != nil {
+			return result, err
+		}
+	}
 }
 
 // proveShard requires, behind the closed fence, that all copies match and that the conditions still hold. They
@@ -64,6 +95,7 @@ func (e *executor) proveShard(ctx context.Context, shard *shardProgress) error {
 	group.Go(func() error {
 		return waitForFinalMatch(ctx, e.environment.Client, shard.source, shard.closed.FinalPosition)
 	})
+	group.Go(e.moveChannels)
 	group.Go(func() error {
 		versions, err := e.readVersions(ctx, agents)
 		if err == nil {
@@ -105,6 +137,8 @@ type checkResult struct {
 	// versions precede the check, and changes names what differed after it.
 	versions versionsByAgent
 	changes  []string
+	// blockers are the conditions that the error of the check lists.
+	blockers []readiness.Condition
 }
 
 // checkUntilStable returns an error if a condition other than ignoredKinds blocks the attempt. It repeats the check
@@ -133,7 +167,7 @@ func (e *executor) checkUntilStable(
 				return slices.Contains(ignoredKinds, condition.Kind)
 			})
 		}
-		if len(conditions) > 0 {
+		if result.blockers = conditions; len(conditions) > 0 {
 			return result, fmt.Errorf("the preconditions do not hold:%s",
 				formatBlockers(readiness.FormatLines(conditions)))
 		}

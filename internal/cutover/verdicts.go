@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -12,15 +14,19 @@ import (
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
 
-// verifyShards emits a checkpoint in every shard and requires that all copies match there.
+// verifyShards is verifyShard for every shard.
 func verifyShards(ctx context.Context, configuration *config.Config, client *rpc.Client, primarySite string) error {
-	agents := configuration.SelectNodes(config.RoleAgent, "", primarySite)
-	for _, result := range verify.VerifyEndpoint.CallAll(ctx, client, agents, rpc.Empty{}) {
-		if err := checkMatch(result); err != nil {
-			return err
-		}
+	var group errgroup.Group
+	for _, agent := range configuration.SelectNodes(config.RoleAgent, "", primarySite) {
+		group.Go(func() error { return verifyShard(ctx, client, agent) })
 	}
-	return nil
+	return group.Wait()
+}
+
+// verifyShard emits a checkpoint in the shard of source and requires that all copies match there.
+func verifyShard(ctx context.Context, client *rpc.Client, source config.Node) error {
+	decision, err := verify.VerifyEndpoint.Call(ctx, client, source, rpc.Empty{})
+	return checkMatch(rpc.Result[verdict.Decision]{Node: source, Response: decision, Err: err})
 }
 
 // waitForFinalMatch requires that all copies of the shard of source match at finalPosition.

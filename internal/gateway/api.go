@@ -19,6 +19,12 @@ const (
 	// HoldEndpoint holds new transactions on every shard and returns when the open ones have finished.
 	// It fails with rpc.CodeRefused if some are still open after the timeout.
 	HoldEndpoint rpc.Endpoint[HoldRequest, rpc.Empty] = "/gateway/hold"
+	// MoveChannelsEndpoint follows the hold, and must return before the commit. It makes the connections to the target listen
+	// on their sessions' channels.
+	MoveChannelsEndpoint rpc.Endpoint[rpc.Empty, rpc.Empty] = "/gateway/move-channels"
+	// ReplayStatesEndpoint starts to update those connections, which the first transaction of each would otherwise do. That
+	// loads the source, so it follows the source's vote.
+	ReplayStatesEndpoint rpc.Endpoint[rpc.Empty, rpc.Empty] = "/gateway/replay-states"
 	// MeasureReleaseEndpoint takes an attempt, and returns once the transactions that its hold queued have ended.
 	MeasureReleaseEndpoint rpc.Endpoint[uint64, []Release] = "/gateway/measure-release"
 	// InspectEndpoint asks each session for state that cannot move, and returns the resulting status.

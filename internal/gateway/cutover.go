@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/topology"
@@ -165,14 +163,7 @@ func (s *Service) handleHold(ctx context.Context, request HoldRequest) (rpc.Empt
 	}
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
-	if err := s.waitForOpenTransactions(ctx, drainTimeout); err != nil {
-		return rpc.Empty{}, err
-	}
-	var tasks errgroup.Group
-	for _, served := range s.shards {
-		tasks.Go(func() error { return served.primary.finishHold(ctx) })
-	}
-	return rpc.Empty{}, tasks.Wait()
+	return rpc.Empty{}, s.waitForOpenTransactions(ctx, drainTimeout)
 }
 
 // waitForOpenTransactions returns once no shard has a transaction.

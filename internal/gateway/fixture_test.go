@@ -16,6 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/gateway"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -171,6 +172,12 @@ func (f *fixture) holdAttempt(timeout time.Duration) error {
 	_, err := gateway.HoldEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, gateway.HoldRequest{
 		Attempt: state.Cutover.Attempt, Timeout: timeout,
 	})
+	if err == nil {
+		_, err = gateway.MoveChannelsEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, rpc.Empty{})
+	}
+	if err == nil {
+		_, err = gateway.ReplayStatesEndpoint.Call(f.t.Context(), f.env.Client, f.env.Node, rpc.Empty{})
+	}
 	return err
 }
 

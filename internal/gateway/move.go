@@ -17,13 +17,16 @@ import (
 // A session moves in up to four steps, each of which does only what the earlier ones left:
 //
 //  1. prepare opens the successor and replays the session's state, while transactions run.
-//  2. hold compares the channels of each session that has run since, so that LISTEN precedes the target's first write.
-//  3. The state of those sessions is replayed again, while the cutover is being decided.
+//  2. While the copies match, the channels of each session that has run since are compared, so that LISTEN precedes the
+//     target's first write.
+//  3. The state of those sessions is replayed again, while the cutover is being decided. The release does not wait for that.
 //  4. moveTo replaces the connection once the target's fence is open.
 
 const (
 	// maxConcurrentMoves bounds the sessions of one shard that the gateway works on in the background.
 	maxConcurrentMoves = 64
+	// maxConcurrentReplays replaces it while writes are paused, when each session may need a wide-area round trip.
+	maxConcurrentReplays = 512
 	// claimTimeout is how long background work waits for a session's open transaction.
 	claimTimeout = time.Second
 )
@@ -44,7 +47,7 @@ func (e *endpoint) forEachSession(ctx context.Context, visit func(context.Contex
 func (e *endpoint) forEachSessionWithLimit(ctx context.Context, limit int, visit func(context.Context, *session) error) error {
 	tasks, groupContext := errgroup.WithContext(ctx)
 	tasks.SetLimit(limit)
-	for _, client := range e.listSessions() {
+	for _, client := range e.listWaitingSessionsFirst() {
 		tasks.Go(func() error {
 			if groupContext.Err() != nil {
 				return ctx.Err()
@@ -59,6 +62,20 @@ func (e *endpoint) forEachSessionWithLimit(ctx context.Context, limit int, visit
 		})
 	}
 	return tasks.Wait()
+}
+
+func (e *endpoint) listWaitingSessionsFirst() []*session {
+	var waiting, others []*session
+	for _, client := range e.listSessions() {
+		client.runLocked(func() {
+			if client.isAcquiring {
+				waiting = append(waiting, client)
+			} else {
+				others = append(others, client)
+			}
+		})
+	}
+	return append(waiting, others...)
 }
 
 // prepareSuccessor is step 1 if mayListen, and otherwise step 3. It fails only if the target refuses the connection.
@@ -81,8 +98,16 @@ func (s *session) prepareSuccessor(waitContext context.Context, target *route, m
 		waitContext, cancel = context.WithTimeout(s.ctx, claimTimeout)
 		defer cancel()
 	}
-	if s.updateSuccessor(waitContext, mayListen) == nil && isNew && mayListen {
-		s.successor.warmCaches(s.ctx, s.getRoute())
+	switch err := s.updateSuccessor(waitContext, mayListen); {
+	case isNew && mayListen:
+		if err == nil {
+			s.successor.warmCaches(s.ctx, s.getRoute())
+		} else {
+			s.successor.readIdleTimeout(s.ctx)
+		}
+		s.startKeepalives(s.successor)
+	case err == nil && !mayListen:
+		_ = s.successor.replayUnnamed(s.ctx, s.getRoute())
 	}
 	return nil
 }
@@ -164,6 +189,12 @@ func (s *session) replaceServer(previous *server) error {
 	}
 	if !s.isSuccessorCurrent(next.server.route) {
 		return errStaleServer
+	}
+	if next.idleTimeout > 0 && s.getCurrentTransactionNumber() == 0 {
+		// The client must have the whole timeout until its next transaction.
+		if _, err := next.server.exchange(s.ctx, formatBatch()); err != nil {
+			return err
+		}
 	}
 	if err := s.updateTypeView(next.server.route); err != nil {
 		return err

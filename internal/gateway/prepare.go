@@ -220,27 +220,46 @@ func (r *route) openServersLike(ctx context.Context, model *route, clients []*se
 	return tasks.Wait()
 }
 
-// finishHold performs steps 2 and 3 of the move for the drained endpoint e.
-func (e *endpoint) finishHold(ctx context.Context) error {
-	routing, _ := e.shard.routing.Get()
-	target := routing.preparedRoute
-	if target == nil || e.shard.service.isPooled() {
-		return nil
+// findPreparedRoute returns the route to which the shard's sessions may have to move, or nil.
+func (s *shard) findPreparedRoute() *route {
+	if routing, _ := s.routing.Get(); !s.service.isPooled() {
+		return routing.preparedRoute
 	}
-	target.expireCatalog()
-	// Writes are paused, so all sessions share one round trip.
-	if err := e.forEachSessionWithLimit(ctx, -1, func(waitContext context.Context, client *session) error {
-		return client.prepareChannels(waitContext, target)
-	}); err != nil {
-		return target.describeRefusal(err)
-	}
-	go func() {
-		// Step 4 repeats whatever fails here.
-		_ = e.forEachSession(context.WithoutCancel(ctx), func(waitContext context.Context, client *session) error {
-			return client.prepareSuccessor(waitContext, target, false)
-		})
-	}()
 	return nil
+}
+
+// handleMoveChannels performs step 2 of the move.
+func (s *Service) handleMoveChannels(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
+	var tasks errgroup.Group
+	for _, served := range s.shards {
+		target := served.findPreparedRoute()
+		if target == nil || len(served.primary.listSessions()) == 0 {
+			continue
+		}
+		target.expireCatalog()
+		// This saves each later read of a session a round trip.
+		go served.primary.route.Load().copy.ListAdvisoryLockHolders(context.WithoutCancel(ctx), time.Now()) //nolint:errcheck // That read repeats it.
+		tasks.Go(func() error {
+			// Writes are paused, so all sessions share one round trip.
+			return target.describeRefusal(served.primary.forEachSessionWithLimit(ctx, -1, func(waitContext context.Context, client *session) error {
+				return client.prepareChannels(waitContext, target)
+			}))
+		})
+	}
+	return rpc.Empty{}, tasks.Wait()
+}
+
+// handleReplayStates starts step 3 of the move. Step 4 repeats whatever fails here.
+func (s *Service) handleReplayStates(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
+	for _, served := range s.shards {
+		if target := served.findPreparedRoute(); target != nil {
+			go served.primary.forEachSessionWithLimit(context.WithoutCancel(ctx), maxConcurrentReplays, //nolint:errcheck // See above.
+				func(waitContext context.Context, client *session) error {
+					return client.prepareSuccessor(waitContext, target, false)
+				})
+		}
+	}
+	return rpc.Empty{}, nil
 }
 
 // discardStaleRoute closes the connections of an attempt that was aborted and not repeated.

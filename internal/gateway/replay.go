@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -28,11 +29,15 @@ type successor struct {
 	placeholderNames map[string]bool
 	// channelCheckCount is the session's transactionCount when it last had exactly state.channels.
 	channelCheckCount uint64
+	// hasUnnamed is set while server has state.unnamed.
+	hasUnnamed bool
+	// idleTimeout is the idle_session_timeout of server, or 0.
+	idleTimeout time.Duration
 }
 
 // replayState changes the successor's state to that of a session of source. An error of the server is a *clientError.
 func (n *successor) replayState(ctx context.Context, state sessionState, source *route) error {
-	n.isComplete = false
+	n.isComplete, n.hasUnnamed = false, false
 	// The channels and statements are in the client_encoding that the settings select.
 	var queries []string
 	if state.settingsSQL != n.state.settingsSQL {
@@ -113,7 +118,7 @@ func (n *successor) replayStatements(
 // warmCaches plans every statement under the session's own settings. That can convert the literals of a statement with a
 // setup again, so it then repeats the creation of those.
 func (n *successor) warmCaches(ctx context.Context, source *route) {
-	_ = n.server.runQueries(ctx, fence.WarmSessionSQL)
+	n.readIdleTimeout(ctx, protocol.FormatQuery(fence.WarmSessionSQL))
 	statements, wasComplete := maps.Clone(n.state.statements), n.isComplete
 	for name, prepared := range statements {
 		if len(prepared.setup) > 0 {
@@ -166,12 +171,15 @@ func (p preparedStatement) newPlaceholder(name string, cause *protocol.Error) *p
 // If the statement is no longer valid, its next use fails.
 func (n *successor) replayUnnamed(ctx context.Context, source *route) error {
 	var parse pgproto3.Parse
-	if n.state.unnamed == "" || parse.Decode(wire.AppendParse(nil, "", n.state.unnamed)[wire.HeaderSize:]) != nil {
+	if n.hasUnnamed || n.state.unnamed == "" || parse.Decode(wire.AppendParse(nil, "", n.state.unnamed)[wire.HeaderSize:]) != nil {
 		return nil
 	}
+	var replies []protocol.Reply
 	var err error
 	if parse.ParameterOIDs, err = translateTypeIDs(ctx, parse.ParameterOIDs, source, n.server.route); err == nil {
-		_, err = n.server.exchange(ctx, formatWithSetup(n.state.unnamedSetup, &parse)...)
+		replies, err = n.server.exchange(ctx, formatWithSetup(n.state.unnamedSetup, &parse)...)
 	}
+	// The target may not have applied the statement's DDL yet.
+	n.hasUnnamed = err == nil && findFailure(replies) == nil
 	return err
 }

@@ -58,6 +58,8 @@ func New(env *host.Environment) (*Service, error) {
 	PrepareEndpoint.Handle(env.Server, service.handlePrepare)
 	DrainEndpoint.Handle(env.Server, service.handleDrain)
 	HoldEndpoint.Handle(env.Server, service.handleHold)
+	MoveChannelsEndpoint.Handle(env.Server, service.handleMoveChannels)
+	ReplayStatesEndpoint.Handle(env.Server, service.handleReplayStates)
 	MeasureReleaseEndpoint.Handle(env.Server, service.measureRelease)
 	primaryServerEndpoint.Handle(env.Server, service.handlePrimaryServer)
 	InspectEndpoint.Handle(env.Server, service.handleInspect)

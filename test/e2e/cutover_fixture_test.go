@@ -76,7 +76,6 @@ func (f *cutoverFixture) runUntilStep(step, maxPause string) suspendedCutover {
 // blockStep uses only locks in PostgreSQL, so the product needs no test hook.
 func (f *cutoverFixture) blockStep(step string) (resume func(), isReached func() bool) {
 	const isLockAwaitedSQL = "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype = $1)"
-	// The warming of the cache waits for another advisory lock before the attempt.
 	const isStepBlockedSQL = `SELECT EXISTS (
 		SELECT FROM pg_locks WHERE NOT granted AND locktype = 'advisory' AND (classid, objid) = (0, 1))`
 	targetDSN := f.GetDSN(1, f.target)

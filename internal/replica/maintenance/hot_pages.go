@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -78,25 +79,16 @@ type hotRelation struct {
 	PageCount int64
 }
 
-// cFunction is a function of a contrib module. declaration has its parameters and its result.
-type cFunction struct{ library, symbol, declaration string }
-
-// bind returns the name of the function of the module's extension, or else of a temporary one, which needs a superuser.
-// An extension that lagproof created would be visible to the application.
-func (f cFunction) bind(ctx context.Context, conn *pgx.Conn) (name string, err error) {
-	err = conn.QueryRow(ctx, `SELECT coalesce((
-		SELECT format('%s.%I', pronamespace::regnamespace, proname) FROM pg_proc
-		WHERE proname = $2 AND prosrc = $2 AND probin = '$libdir/' || $1 AND NOT pg_is_other_temp_schema(pronamespace)
-			AND has_function_privilege(oid, 'EXECUTE') AND has_schema_privilege(pronamespace, 'USAGE') LIMIT 1), '')`,
-		f.library, f.symbol).Scan(&name)
-	if err == nil && name == "" {
-		name = "pg_temp." + f.symbol
-		_, err = conn.Exec(ctx, fmt.Sprintf("CREATE FUNCTION %s%s LANGUAGE C AS '$libdir/%s', '%s'", name, f.declaration, f.library, f.symbol))
+// findFunction returns the name of a C function of a contrib module: lagproof's own binding, or that of the extension.
+func findFunction(ctx context.Context, conn *pgx.Conn, library, symbol string) (name string, err error) {
+	err = conn.QueryRow(ctx, `SELECT format('%s.%I', pronamespace::regnamespace, proname) FROM pg_proc
+		WHERE prosrc = $2 AND probin = '$libdir/' || $1 AND (proname = $2 OR pronamespace = to_regnamespace('lagproof'))
+			AND has_function_privilege(oid, 'EXECUTE') AND has_schema_privilege(pronamespace, 'USAGE') LIMIT 1`,
+		library, symbol).Scan(&name)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return "", fmt.Errorf("cannot use %s, which needs a superuser or that extension", library)
 	}
-	if err != nil {
-		return "", fmt.Errorf("use %s, which needs a superuser or that extension: %w", f.library, err)
-	}
-	return name, nil
+	return name, err
 }
 
 func connectForWarming(ctx context.Context, env *host.Environment) (*pgx.Conn, error) {
@@ -113,7 +105,7 @@ func connectForWarming(ctx context.Context, env *host.Environment) (*pgx.Conn, e
 }
 
 func listHotRelations(ctx context.Context, conn *pgx.Conn) ([]hotRelation, error) {
-	function, err := cFunction{"pg_buffercache", "pg_buffercache_pages", "() RETURNS SETOF record"}.bind(ctx, conn)
+	function, err := findFunction(ctx, conn, "pg_buffercache", "pg_buffercache_pages")
 	if err != nil {
 		return nil, err
 	}

@@ -98,7 +98,7 @@ func readBatch(ctx context.Context, conn *pgx.Conn, batch hotBatch) error {
 			return reader.ReadKeys(ctx, batch.Keys, func([]change.Value) error { return nil })
 		})
 	}
-	function, err := cFunction{"pg_prewarm", "pg_prewarm", "(regclass, text, text, bigint, bigint) RETURNS bigint"}.bind(ctx, conn)
+	function, err := findFunction(ctx, conn, "pg_prewarm", "pg_prewarm")
 	if err == nil {
 		_, err = conn.Exec(ctx, fmt.Sprintf(prewarmSQL, function), batch.Relations)
 	}

@@ -20,6 +20,17 @@ DO $block$ BEGIN
 EXCEPTION WHEN undefined_file THEN
 END $block$;
 
+-- Binds the functions that warm a cache. A new C function waits for the gateways' leases, so a cutover must create none.
+DO $block$ BEGIN
+    IF pg_catalog.current_setting('is_superuser')::boolean THEN
+        CREATE OR REPLACE FUNCTION lagproof.list_buffers() RETURNS SETOF record LANGUAGE C AS '$libdir/pg_buffercache', 'pg_buffercache_pages';
+        CREATE OR REPLACE FUNCTION lagproof.read_into_buffers(regclass, text, text, bigint, bigint)
+        RETURNS bigint LANGUAGE C AS '$libdir/pg_prewarm', 'pg_prewarm';
+        REVOKE ALL ON FUNCTION lagproof.list_buffers, lagproof.read_into_buffers FROM PUBLIC;
+    END IF;
+EXCEPTION WHEN undefined_file THEN
+END $block$;
+
 -- invalidate_reads makes gateways refuse the reads that they admitted before this transaction commits. Each transaction
 -- that takes a readable copy to state 'resync_required' must call it.
 CREATE OR REPLACE FUNCTION lagproof.invalidate_reads()

@@ -75,6 +75,12 @@ func (c *indexChecker) run(parent context.Context) error {
 	})
 	defer cancel()
 	defer c.session.close()
+	if !c.state.ListedAsPrimaryAt.IsZero() {
+		// refreshList saves only a change of the indexes.
+		if err := c.save(); err != nil {
+			return err
+		}
+	}
 	for listTime := (time.Time{}); ctx.Err() == nil; {
 		_, evaluation := c.scheduler.evaluations.Get()
 		var err error
@@ -114,11 +120,25 @@ func (c *indexChecker) refreshList(ctx context.Context) error {
 		return err
 	}
 	var hasChanged bool
-	c.update(func() { hasChanged, c.isListed = c.state.replaceIndexes(definitions, listedAt), true })
+	c.update(func() {
+		hasChanged, c.isListed = c.state.replaceIndexes(definitions, listedAt), true
+		if c.service.isPrimary() {
+			c.state.ListedAsPrimaryAt = listedAt
+		} else if c.isOfLostPrimary() {
+			c.state.ListedAsPrimaryAt = time.Time{}
+		}
+	})
 	if !hasChanged {
 		return nil
 	}
 	return c.save()
+}
+
+// isOfLostPrimary reports whether a promotion has replaced this copy's site.
+func (c *indexChecker) isOfLostPrimary() bool {
+	state, _ := c.service.env.Topology.Get()
+	start, _ := state.FindEpochStart(state.Epoch)
+	return start.Promotion != nil && start.PreviousSite == c.service.env.Node.Site
 }
 
 func (c *indexChecker) openSession(ctx context.Context) error {
@@ -252,7 +272,7 @@ func (c *indexChecker) checkIndex(ctx context.Context, record *indexRecord, heap
 		return c.recordDamage(ctx, record, err)
 	case postgres.IsValueError(err):
 		// Damage is one possible cause, so the earlier evidence no longer counts.
-		record.VerifiedAt, record.limitation, record.progress = time.Time{}, "amcheck failed: "+err.Error(), checkProgress{}
+		record.VerifiedAt, record.limitation, record.progress = time.Time{}, amcheckFailurePrefix+err.Error(), checkProgress{}
 	default:
 		return err
 	}
@@ -350,9 +370,6 @@ func (c *indexChecker) describeIndexes(server serverStorage) (conditions []readi
 		}
 	}
 	unchecked := c.service.newScrubCondition(server)
-	if c.service.isPrimary() {
-		unchecked = readiness.Condition{IsTargetOnly: true, Remedy: "run lagproof scrub, so that a rollback need not wait"}
-	}
 	return c.state.listConditions(server, c.service.env.Config.Scrub.MaxAge, unchecked), warnings
 }
 

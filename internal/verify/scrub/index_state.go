@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -16,6 +17,9 @@ import (
 )
 
 const indexFileName = "indexes.json"
+
+// amcheckFailurePrefix starts a limitation of which damage is one possible cause.
+const amcheckFailurePrefix = "amcheck failed: "
 
 // listIndexesSQL returns the columns of indexDefinition, and locks nothing. The heap scrub reads through each TOAST
 // index.
@@ -64,6 +68,8 @@ type indexState struct {
 	// ListedAt precedes the query that returned Indexes, and therefore the build of any other index.
 	ListedAt time.Time     `json:"listed_at,omitzero"`
 	Indexes  []indexRecord `json:"indexes"`
+	// ListedAsPrimaryAt is the latest ListedAt at which the copy was the primary.
+	ListedAsPrimaryAt time.Time `json:"listed_as_primary_at,omitzero"`
 	// RebuiltTable is the SQL name of a table on which an interrupted rebuild may have left an invalid index.
 	RebuiltTable string `json:"rebuilt_table,omitempty"`
 	// HasBoundedMissRate is false in the file of release 63c854af, whose check of a large B-tree missed most damage.
@@ -162,11 +168,14 @@ func (s *indexState) listConditions(
 	server serverStorage, maxAge time.Duration, unchecked readiness.Condition,
 ) (conditions []readiness.Condition) {
 	var uncheckedNames []string
+	// A rollback returns the application to the indexes that it was using, and their check can take a day.
+	wasInUse := server.isCoveredBy(s.ListedAsPrimaryAt) && time.Since(s.ListedAsPrimaryAt) < maxAge
 	for position := range s.Indexes {
 		switch record := &s.Indexes[position]; {
 		case record.hasEvidence(server, maxAge):
 		case record.IsDamaged:
 			conditions = append(conditions, record.describeDamage())
+		case wasInUse && record.failure == "" && !strings.HasPrefix(record.limitation, amcheckFailurePrefix):
 		case record.limitation == "" && record.failure == "":
 			uncheckedNames = append(uncheckedNames, record.Name)
 		default:

@@ -32,6 +32,12 @@ func TestOnlyAnIndexBuiltOnTheCurrentStorageIsEvidence(t *testing.T) {
 		"2 indexes",
 	)
 
+	formerPrimary := state
+	formerPrimary.ListedAsPrimaryAt = now.Add(-time.Minute)
+	require.Empty(t, formerPrimary.listConditions(server, time.Hour, unchecked))
+	require.Len(t, formerPrimary.listConditions(server, time.Second, unchecked), 1)
+	require.Len(t, formerPrimary.listConditions(serverStorage{Identity: "restarted", ValidFrom: now}, time.Hour, unchecked), 1)
+
 	state.Indexes[0].limitation, state.Indexes[1].IsDamaged = "of its type", true
 	conditions = state.listConditions(server, time.Hour, unchecked)
 	require.Equal(t, "index:existing", conditions[0].Name)
