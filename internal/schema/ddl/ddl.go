@@ -67,6 +67,8 @@ var (
 	captureSQL string
 	//go:embed sql/slot_gate.sql
 	slotGateSQL string
+	//go:embed sql/validation.sql
+	validationSQL string
 	//go:embed sql/replay.sql
 	replaySQL string
 	//go:embed sql/gateway_leases.sql
@@ -93,7 +95,7 @@ func BuildInstallSQL() string {
 		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, rowSummariesSQL, generatedNamesSQL,
 		indexBuildsSQL, pendingIndexesSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL,
-		partialCopySQL, trialReplaySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL,
+		partialCopySQL, trialReplaySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL, validationSQL,
 	}, "\n"))
 }
 

@@ -291,6 +291,7 @@ BEGIN
     unguarded_object_count := lagproof.count_unguarded_objects() WHERE payload ->> 'tag' = 'DROP OWNED';
     PERFORM lagproof.drop_expected_extensions(payload) WHERE payload ->> 'tag' = 'DROP OWNED';
     payload := lagproof.adapt_to_missing_objects(payload);
+    PERFORM lagproof.adopt_validation(payload) WHERE payload ->> 'tag' = 'ALTER TABLE' AND payload ->> 'statement' ~* '\mVALIDATE\M';
     PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_with_fallbacks($1)', lagproof.adopt_index_builds(payload));
     IF unguarded_object_count IS NOT NULL AND lagproof.count_unguarded_objects() < unguarded_object_count THEN
         RAISE dependent_objects_still_exist USING MESSAGE = 'it drops objects, which this copy cannot compare with the primary''s without an event trigger';
