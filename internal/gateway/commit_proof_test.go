@@ -38,15 +38,16 @@ const (
 	deferredTriggerSQL = `CREATE CONSTRAINT TRIGGER change_commit AFTER INSERT ON public.item INITIALLY DEFERRED
 		FOR EACH ROW EXECUTE FUNCTION public.change_commit()`
 	insertItemSQL = "INSERT INTO item VALUES ($id)"
+	// The session of this sender has already sent emptyWriteSQL, after which the gateway guards each lone write.
+	repeatedSenderName = "simple, after a write"
+	emptyWriteSQL      = "DELETE FROM staging WHERE false"
 )
 
 // transactionSender runs statements on connection.
 type transactionSender func(ctx context.Context, connection *pgconn.PgConn, statements []string) error
 
 var transactionSenders = map[string]transactionSender{
-	"simple": sendEach(func(ctx context.Context, connection *pgconn.PgConn, sql string) error {
-		return connection.Exec(ctx, sql).Close()
-	}),
+	"simple": sendEach(sendQuery), repeatedSenderName: sendEach(sendQuery),
 	"extended": sendEach(func(ctx context.Context, connection *pgconn.PgConn, sql string) error {
 		return connection.ExecParams(ctx, sql, nil, nil, nil, nil).Read().Err
 	}),
@@ -77,6 +78,10 @@ var transactionSenders = map[string]transactionSender{
 		}
 		return err
 	},
+}
+
+func sendQuery(ctx context.Context, connection *pgconn.PgConn, sql string) error {
+	return connection.Exec(ctx, sql).Close()
 }
 
 func sendEach(send func(context.Context, *pgconn.PgConn, string) error) transactionSender {
@@ -175,7 +180,11 @@ func (f *fixture) requireNoAcknowledgement(t *testing.T, agent *pgx.Conn, prepar
 	var attempts []attempt
 	for _, script := range scripts {
 		for name := range transactionSenders {
-			attempts = append(attempts, attempt{name, script, f.connectClient().PgConn(), make(chan error, 1)})
+			client := f.connectClient().PgConn()
+			if name == repeatedSenderName {
+				require.NoError(t, sendQuery(t.Context(), client, emptyWriteSQL))
+			}
+			attempts = append(attempts, attempt{name, script, client, make(chan error, 1)})
 		}
 	}
 	defer f.stallStandby(agent)()

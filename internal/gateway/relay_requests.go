@@ -147,14 +147,16 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 			ObjectType: wire.TargetPortal, Name: string(portal),
 		})
 	}
-	var endsTransaction, needsBarrier bool
+	endsTransaction, proof := false, protocol.NoProof
 	if s.endpoint.kind == primaryEndpoint {
-		endsTransaction, needsBarrier = s.machine.PlanProof(frame.Type, &message.Summary, beginsBatch, s.reader.Buffered(), s)
+		endsTransaction, proof = s.machine.PlanProof(frame, &message.Summary, beginsBatch, s.reader.Buffered(), s)
 	}
-	if err := s.forwardRequestLocked(frame, &message); err != nil {
+	if proof == protocol.Guard {
+		s.machine.ForwardGuardedQuery(frame, protocol.Request{QueryCount: s.reads.queryCount})
+	} else if err := s.forwardRequestLocked(frame, &message); err != nil {
 		return err
 	}
-	if needsBarrier {
+	if proof == protocol.Barrier {
 		s.machine.InjectBarrier()
 	}
 	if endsTransaction {

@@ -71,6 +71,29 @@ The prediction from the SQL text only selects what is pipelined. The responses d
   time. A simple-protocol `UPDATE` of no row does pay that.
 - **A guard function in schema lagproof.** `uninstall` would fail the transactions that have it in flight.
 
+## One commit for a simple-protocol write
+
+The rewrite in the extended protocol, rejected above, was built later for a lone `INSERT`, `UPDATE`, `DELETE` or `MERGE`, which is what a driver in
+autocommit mode sends. `current_query()` is unchanged, and the gateway holds `CommandComplete` until the commit. Its guard writes the message even
+without a transaction ID, so an `UPDATE` of no row still takes one round trip.
+
+Sixteen clients on five saturated cores of a machine with a load average of 150, alternating runs of 3 s:
+
+| | Transactions/s | Server µs | Gateway µs |
+|---|---|---|---|
+| PgBouncer, one run | 13,900 | 146 | 32 |
+| Barrier | 7,400, 6,900, 5,900 | 289, 333, 378 | 69, 78, 90 |
+| Guard | 8,300, 8,200, 7,600 | 288, 280, 310 | 62, 61, 70 |
+
+That is 12 to 29% more, where processor time is the limit and the commit is cheap. **The goal of 0.9 is not shown.** The extended protocol copies each plan, which gives back
+part of the saved commit.
+
+While such a commit waits for the standby, `pg_stat_activity` shows the guard. A second `Bind` of the statement after the guard would restore the text, but it can plan again, and
+so run a function that undoes the guard. Instead a session's first write keeps the barrier, which costs it once and leaves one-off statements visible. One of our fault scripts
+looks for its statement in that way.
+
+Also considered: `BEGIN` and `COMMIT` around the unchanged message would log a second error for each failed statement.
+
 ## Wrong guesses
 
 - The standby lease was first renewed whenever the gateway had connections. A test of a primary without its standby then failed, because it

@@ -42,4 +42,8 @@ in its place, as an experiment, a write took 553 and 840 µs instead of 1,224 an
 the result of a function that is wrongly declared `IMMUTABLE`, such as one that returns the tenant, or a literal in the previous client's time zone.
 Keeping plans needs a lease on the absence of such functions, and equal settings.
 
+Per-statement latencies of one session on a busy machine divide that cost. After `DISCARD PLANS` a one-row `UPDATE` took 462 µs instead of 182. Of the difference,
+130 µs plan `allows_shortcut`, about 40 the other plan-time functions and 110 the trigger's own expression. Parsing the guard again takes another 100. So even a free
+`allows_shortcut` would leave a write at over three times PgBouncer's cost, and only keeping the plans can close the gap.
+
 A protocol-level prepared statement still costs a round trip after each change of client, to compare its result type.

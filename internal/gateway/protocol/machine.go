@@ -35,6 +35,10 @@ type Machine struct {
 	guardError Error
 	// trailerError receives the errors of trailers, after which the caller makes its check by another query.
 	trailerError Error
+	// hasSentLoneWrite is set by the first Query that is one write statement.
+	hasSentLoneWrite bool
+	// heldCompletion is the CommandComplete message of a guarded query that has yet to commit.
+	heldCompletion []byte
 }
 
 // NewMachine returns the state of a session that has just logged in.
@@ -147,5 +151,6 @@ func (m *Machine) HandleResponse(frame *wire.Frame, body []byte) (isForClient bo
 	case frame.Type == wire.CommandComplete && !oldest.IsInjected:
 		m.Statements.trackCommand(body, &oldest)
 	}
-	return m.Requests.handleResponse(frame.Type, body)
+	isForClient = m.Requests.handleResponse(frame.Type, body)
+	return m.translateGuardedResponse(frame, &oldest) && isForClient
 }

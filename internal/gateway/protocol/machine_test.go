@@ -55,9 +55,10 @@ func sendStatement(machine *Machine, isSimple bool, sql string) {
 		if index == 0 {
 			message.Summary.Effects = sqlscan.FindEffects([]byte(sql), false, nil)
 		}
-		_, needsBarrier := machine.PlanProof(messageType, &message.Summary, index == 0, nil, fixedProofSource{})
-		machine.ForwardRequest(&wire.Frame{Type: messageType, Bytes: wire.AppendHeader(nil, messageType, 0)}, &message, Request{})
-		if needsBarrier {
+		frame := &wire.Frame{Type: messageType, Bytes: wire.AppendHeader(nil, messageType, 0)}
+		_, proof := machine.PlanProof(frame, &message.Summary, index == 0, nil, fixedProofSource{})
+		machine.ForwardRequest(frame, &message, Request{})
+		if proof == Barrier {
 			machine.InjectBarrier()
 		}
 	}

@@ -17,29 +17,41 @@ const (
 		`CASE WHEN pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) 'remote_apply' THEN 'remote_apply' ` +
 		`ELSE 'on' END, true), pg_catalog.set_config('client_min_messages', 'warning', true), ` +
 		`pg_catalog.pg_logical_emit_message(true, 'lagproof.gateway', '')`
-	// guardSQL proves nothing if it returns no row. The query of a holdable cursor, which any function can declare, runs
+	// queryGuardSQL proves nothing if it returns no row. The query of a holdable cursor, which any function can declare, runs
 	// inside the commit and could undo those settings.
-	guardSQL = barrierSQL + " WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL" +
-		" AND NOT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)"
+	queryGuardSQL = barrierSQL + " WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)"
+	// guardSQL does not turn a transaction that has only read into a write.
+	guardSQL = queryGuardSQL + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
 )
 
 // proofStatement holds the encoded messages of a Proof.
 type proofStatement struct {
+	proof Proof
 	// preparation is Close and Parse. execution is Bind, Execute and the Close of the portal.
 	preparation, execution []byte
 }
 
-func newProofStatement(name, sql string) proofStatement {
+func newProofStatement(proof Proof, name, sql string) proofStatement {
 	name = proofNamePrefix + name
 	return proofStatement{
+		proof:       proof,
 		preparation: wire.AppendMessages(nil, NewClose(name), &pgproto3.Parse{Name: name, Query: sql}),
 		execution: wire.AppendMessages(nil, &pgproto3.Bind{DestinationPortal: name, PreparedStatement: name},
 			&pgproto3.Execute{Portal: name}, &pgproto3.Close{ObjectType: wire.TargetPortal, Name: name}),
 	}
 }
 
+// The indexes of proofStatements.
+const (
+	guardStatement = iota
+	queryGuardStatement
+	barrierStatement
+)
+
 var proofStatements = [...]proofStatement{
-	Guard: newProofStatement("guard", guardSQL), Barrier: newProofStatement("barrier", barrierSQL),
+	guardStatement:      newProofStatement(Guard, "guard", guardSQL),
+	queryGuardStatement: newProofStatement(Guard, "query_guard", queryGuardSQL),
+	barrierStatement:    newProofStatement(Barrier, "barrier", barrierSQL),
 }
 
 // preparedProofs is the set of proofStatements that a server connection has.
@@ -63,11 +75,12 @@ type ProofSource interface {
 }
 
 // PlanProof precedes each request to a primary, after which the client has sent rest. It reports whether the request
-// is expected to leave the server idle, and whether a Barrier must follow it.
+// is expected to leave the server idle. remainingProof is Barrier if InjectBarrier must follow the request, and Guard if
+// ForwardGuardedQuery must forward it.
 func (m *Machine) PlanProof(
-	messageType byte, summary *sqlscan.Summary, beginsBatch bool, rest []byte, source ProofSource,
-) (endsTransaction, needsBarrier bool) {
-	planner := &m.planner
+	frame *wire.Frame, summary *sqlscan.Summary, beginsBatch bool, rest []byte, source ProofSource,
+) (endsTransaction bool, remainingProof Proof) {
+	planner, messageType := &m.planner, frame.Type
 	if beginsBatch && m.Requests.IsEmpty() {
 		if planner.Synchronize(m.Requests.IsInTransaction); summary.Effects.IsOnlyCommit {
 			m.guardCommit(messageType, rest, source)
@@ -81,7 +94,7 @@ func (m *Machine) PlanProof(
 		}
 	}
 	if m.hasOnlyRead = planner.HasOnlyRead(); !EndsWithReady(messageType) {
-		return false, false
+		return false, NoProof
 	}
 	// A Query in an open batch is skipped after an error, and the Sync of a Barrier would end the skipping too early.
 	endsTransaction = planner.EndsTransaction() && (messageType == wire.Sync || beginsBatch) &&
@@ -90,12 +103,16 @@ func (m *Machine) PlanProof(
 	if endsTransaction && !m.hasOnlyRead {
 		canProve, canGuard = source.FindProofOptions()
 	}
-	proof := planner.EndBatch(canGuard && messageType == wire.Sync, m.Commits.ExpectsCallToWrite())
-	if proof == Guard {
+	canGuard = canGuard && (messageType == wire.Sync || m.hasSentLoneWrite && canGuardQuery(frame, summary))
+	m.hasSentLoneWrite = m.hasSentLoneWrite || summary.Effects.IsOnlyWrite
+	proof := planner.EndBatch(canGuard, m.Commits.ExpectsCallToWrite())
+	if proof == Guard && messageType == wire.Sync {
 		// The client sees an error of the guard as one of the commit.
-		m.injectProof(Guard, nil)
+		m.injectProof(guardStatement, nil)
+	} else if canProve {
+		remainingProof = proof
 	}
-	return endsTransaction, canProve && proof == Barrier
+	return endsTransaction, remainingProof
 }
 
 // guardCommit precedes the first message of a batch, if that refers to COMMIT and the server is idle.
@@ -110,35 +127,36 @@ func (m *Machine) guardCommit(messageType byte, rest []byte, source ProofSource)
 		return
 	}
 	if _, canGuard := source.FindProofOptions(); canGuard {
-		m.injectProof(Guard, &m.guardError)
+		m.injectProof(guardStatement, &m.guardError)
 		m.Requests.IsBatchOpen = true
 		planner.RecordGuard()
 	}
 }
 
 // InjectBarrier follows a request for which PlanProof has asked for it.
-func (m *Machine) InjectBarrier() { m.injectProof(Barrier, &m.trailerError) }
+func (m *Machine) InjectBarrier() { m.injectProof(barrierStatement, &m.trailerError) }
 
-// injectProof adds proof to the open batch. If receivedError is not nil, it is a batch of its own instead.
-func (m *Machine) injectProof(proof Proof, receivedError *Error) {
+// injectProof adds one of proofStatements to the open batch. If receivedError is not nil, it is a batch of its own instead.
+func (m *Machine) injectProof(index int, receivedError *Error) {
+	statement := &proofStatements[index]
 	addRequest := func(messageType byte, finish func(Outcome)) {
 		m.Requests.AddRequest(Request{
-			MessageType: messageType, IsInjected: true, Proof: proof, IsTrailer: proof == Barrier,
+			MessageType: messageType, IsInjected: true, Proof: statement.proof, IsTrailer: statement.proof == Barrier,
 			ReceivedError: receivedError, Finish: finish,
 		})
 	}
-	if prepared := &m.preparedProofs; !prepared.isPrepared[proof] {
+	if prepared := &m.preparedProofs; !prepared.isPrepared[index] {
 		generation := prepared.generation
 		addRequest(wire.Close, nil)
 		addRequest(wire.Parse, func(result Outcome) {
-			prepared.isPrepared[proof] = result == OutcomeSucceeded && prepared.generation == generation
+			prepared.isPrepared[index] = result == OutcomeSucceeded && prepared.generation == generation
 		})
-		m.Output = append(m.Output, proofStatements[proof].preparation...)
+		m.Output = append(m.Output, statement.preparation...)
 	}
 	addRequest(wire.Bind, nil)
 	addRequest(wire.Execute, nil)
 	addRequest(wire.Close, nil)
-	m.Output = append(m.Output, proofStatements[proof].execution...)
+	m.Output = append(m.Output, statement.execution...)
 	if receivedError != nil {
 		addRequest(wire.Sync, nil)
 		m.Output = wire.AppendHeader(m.Output, wire.Sync, 0)

@@ -19,6 +19,8 @@ type Request struct {
 	IsTrailer bool
 	// Proof marks the messages of a proof.
 	Proof Proof
+	// isGuardedQuery marks the messages that replace a Query of the client.
+	isGuardedQuery bool
 	// hasOnlyRead is commitPlanner.HasOnlyRead for a message of the client.
 	hasOnlyRead bool
 	// Finish is set if the message changes the prepared statements.

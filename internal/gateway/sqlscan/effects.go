@@ -37,6 +37,8 @@ type Effects struct {
 	BlockChange BlockChange
 	// HasCommit marks COMMIT or END, and IsOnlyCommit a string that has nothing else, not even AND CHAIN.
 	HasCommit, IsOnlyCommit bool
+	// IsOnlyWrite marks a string that is one statement, which begins with INSERT, UPDATE, DELETE or MERGE.
+	IsOnlyWrite bool
 }
 
 // FindEffects classifies sql. readOnlyNames holds the keywords, and the names of the functions that cannot write.
@@ -52,6 +54,7 @@ func FindEffects(sql []byte, hasBackslashEscapes bool, readOnlyNames map[string]
 		if class == ClassUnknown {
 			return Effects{}
 		}
+		effects.IsOnlyWrite = statementCount == 1 && class == ClassWrite
 		effects.Class = max(effects.Class, classifyWords(class, first, &input, readOnlyNames))
 	}
 	effects.IsOnlyCommit = statementCount == 1 && effects.Class == ClassControl && effects.HasCommit && effects.BlockChange == ClosesBlock

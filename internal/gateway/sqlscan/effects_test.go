@@ -20,8 +20,9 @@ func TestFindEffects(t *testing.T) {
 		{Class: sqlscan.ClassCall}: {
 			"SELECT app.pay(1)", `SELECT "COUNT"(1)`, "SELECT DISTINCT ON (a) pay(a)", "EXECUTE pay", "DISCARD TEMP; SELECT 1",
 		},
+		{Class: sqlscan.ClassWrite, IsOnlyWrite: true}: {"insert into item select 1", "/* job */ DELETE FROM item;"},
 		{Class: sqlscan.ClassWrite}: {
-			"insert into item select 1", "SELECT 1 FOR KEY SHARE", "SELECT 1 FOR UPDATE", "SELECT 1 INTO item",
+			"DELETE FROM item; DELETE FROM item", "SELECT 1 FOR KEY SHARE", "SELECT 1 FOR UPDATE", "SELECT 1 INTO item",
 			"WITH gone AS (DELETE FROM item) SELECT pay()", "EXPLAIN ANALYZE UPDATE item SET id = 1",
 		},
 		{Class: sqlscan.ClassUtility}:                                                                        {"CALL pay()", "DO $$ $$", "VACUUM", "DECLARE c CURSOR WITH HOLD FOR SELECT 1"},
