@@ -45,9 +45,11 @@ const PlanHeader = `-- What lagproof start runs on the primary.
 -- Each target gets the same objects with a closed fence, the primary's roles, and the output of
 -- pg_dump --schema-only. lagproof uninstall runs the undo steps.
 --
--- Direct writes to system catalogs: only lagproof.suspend_checks and lagproof.restore_checks. To store
+-- Direct writes to system catalogs: lagproof.suspend_checks and lagproof.restore_checks. To store
 -- a row that fails a NOT VALID or time-dependent check constraint, a superuser's applier or repair sets
 -- pg_class.relchecks to 0 and back within one transaction, which cannot commit in between.
+-- On a replica, lagproof.adopt_validation sets pg_constraint.convalidated for a large table's constraint
+-- that the primary has just validated.
 `
 
 // FormatScript returns the step as commented SQL.
