@@ -62,6 +62,8 @@ type Copier struct {
 	finisher *maintenance.Queue
 	readBack *readBack
 	epoch    uint64
+	// slotGuard outlasts a round, which DDL can end every few seconds.
+	slotGuard slotGuard
 	// lastTransferState is that of the previous round, so that DDL does not reset the windows.
 	lastTransferState transferState
 	// queueSnapshot is that of partialCopy.
@@ -161,6 +163,7 @@ func findDonor(env *host.Environment) config.Node {
 // the first time, it first runs schema.Finish with analyzedOIDs.
 func (c *Copier) EnterStreaming(ctx context.Context, conn *pgx.Conn, currentState control.State, analyzedOIDs ...uint32) error {
 	c.progress.setPhase(PhaseIndexes)
+	c.env.Logger.Info("the rows are consistent")
 	if err := schema.Finish(ctx, c.env, analyzedOIDs...); err != nil {
 		return err
 	}
@@ -194,6 +197,7 @@ func (c *Copier) restoreSchema(ctx context.Context) error {
 		return err
 	}
 	c.progress.setPhase(PhaseSchema)
+	c.env.Logger.Info("the initial copy restores the schema")
 	_, err = schema.Restore(ctx, c.env, func(ctx context.Context, transaction pgx.Tx) error {
 		if err := createState(ctx, transaction); err != nil {
 			return err

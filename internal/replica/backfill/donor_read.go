@@ -43,18 +43,21 @@ func (d *Donor) readAtPermittedRate(ctx context.Context, request readRequest) (*
 		defer d.unpacedRead.Unlock()
 		return d.readFromAnyServer(ctx, request, nil)
 	}
-	claim := d.claimRange(request)
+	claim, startTime := d.claimRange(request), time.Now()
 	if claim != nil {
 		defer claim.Close()
 		claim.WaitForMemory(ctx)
 	}
+	memoryDuration := time.Since(startTime)
 	defer stage.Enter(ctx, stage.WaitPacing)()
 	if err := d.governor.WaitForBytes(ctx, int(request.ExpectedBytes)); err != nil {
 		return nil, err
 	}
 	result, err := d.readFromAnyServer(ctx, request, claim)
-	if err != nil || result.byteCount <= request.ExpectedBytes {
-		return result, err
+	if err != nil {
+		return nil, err
+	} else if result.header.RowsDuration += memoryDuration; result.byteCount <= request.ExpectedBytes {
+		return result, nil
 	}
 	return result, d.governor.WaitForBytes(ctx, int(result.byteCount-request.ExpectedBytes))
 }
@@ -119,7 +122,7 @@ func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, claim Ra
 		}
 		return reader.CopyRange(ctx, request.Range, request.Format, writer)
 	})
-	writer.header.WaitDuration = time.Since(startTime) - rowsDuration
+	writer.header.WaitDuration, writer.header.RowsDuration = time.Since(startTime)-rowsDuration, rowsDuration
 	if writer.header.IsTooLarge {
 		writer.blocks = nil
 		return &writer.response, nil

@@ -21,11 +21,13 @@ const (
 	minBytesPerTupleID = 4
 )
 
-// lane is a sequence of tables that share a window and a number of loaders. A lane whose loaders are its limit leaves
-// the rest of the link to the next.
+// lane is a sequence of tables that share two windows and a number of loaders. A lane whose limit is its loaders, or the donor's
+// work on its rows, leaves the rest of the link to the next.
 type lane struct {
 	// window holds each chunk from the start of its transfer to its commit.
-	window                   window
+	window window
+	// readWindow holds the chunks of transferState.proposalWindow, and follows their readHeader.RowsDuration.
+	readWindow               window
 	loaderLimit, loaderCount int
 	// isOrdered is true if the chunks must be loaded in physical order.
 	isOrdered bool
@@ -81,20 +83,33 @@ func newTableLoad(table *tableState, request readRequest, settings config.Copy) 
 
 func (t sourceTable) isMostlyTOAST() bool { return t.SizeBytes > max(2*t.HeapBytes, minToastLaneSize) }
 
+// getRank puts narrow rows before TOAST, whose read-back makes the hasher's walsender read every row that loads meanwhile.
+func (t sourceTable) getRank() int {
+	if t.isMostlyTOAST() {
+		return 1
+	}
+	return 0
+}
+
 // assignLanes puts the tables with the most index entries to build first, so that those builds overlap the other loads.
 func assignLanes(tables []*tableLoad, settings config.Copy, windowSize int64) []*lane {
 	slices.SortFunc(tables, func(left, right *tableLoad) int {
 		return cmp.Or(cmp.Compare(right.source.SecondaryIndexCount*right.source.HeapBytes,
-			left.source.SecondaryIndexCount*left.source.HeapBytes), left.definition.Name.Compare(right.definition.Name))
+			left.source.SecondaryIndexCount*left.source.HeapBytes), cmp.Compare(left.source.getRank(), right.source.getRank()),
+			left.definition.Name.Compare(right.definition.Name))
 	})
-	shared := &lane{window: newWindow(settings, windowSize), loaderLimit: settings.Workers}
+	newLane := func(loaderLimit int, isOrdered bool) *lane {
+		initial := newWindow(settings, windowSize)
+		return &lane{window: initial, readWindow: initial, loaderLimit: loaderLimit, isOrdered: isOrdered}
+	}
+	shared := newLane(settings.Workers, false)
 	var lanes []*lane
 	for _, table := range tables {
 		switch source := table.source; {
 		case source.NeedsOrder && source.SizeBytes > getMinChunkSize(settings):
-			table.lane = &lane{window: newWindow(settings, windowSize), loaderLimit: 1, isOrdered: true}
+			table.lane = newLane(1, true)
 		case source.isMostlyTOAST():
-			table.lane = &lane{window: newWindow(settings, windowSize), loaderLimit: toastLoaderCount}
+			table.lane = newLane(toastLoaderCount, false)
 		default:
 			table.lane = shared
 		}

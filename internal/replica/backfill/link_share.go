@@ -10,14 +10,16 @@ import (
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
-// shareEndpoint records the bytes that a copy has left, and returns the most that any shard has left at that site. The
-// primary's agent of the first shard serves all shards.
+// shareEndpoint records the bytes that a copy has left, and returns the most that a shard which the link limits has left at
+// that site. The primary's agent of the first shard serves all shards.
 const shareEndpoint rpc.Endpoint[shareRequest, int64] = "/backfill/share"
 
 const (
 	shareInterval = time.Second
 	// shareLease is how long a report counts, so that a copy which has stalled limits no other.
 	shareLease = 5 * time.Second
+	// linkLimitLease is how long a slow transfer counts as evidence that the link limits a copy.
+	linkLimitLease = 2 * time.Second
 	// minFullShare is the share of the largest remainder from which a copy has no limit.
 	minFullShare = 0.8
 )
@@ -26,12 +28,14 @@ type shareRequest struct {
 	Site           string `json:"site"`
 	Shard          string `json:"shard"`
 	RemainingBytes int64  `json:"remaining_bytes"`
+	// IsLinkLimited is false for a copy that would gain nothing from the others' share of the link.
+	IsLinkLimited bool `json:"is_link_limited"`
 }
 
 // shareRegistry serves shareEndpoint.
 type shareRegistry struct {
 	mutex sync.Mutex
-	// reports is keyed by requests without RemainingBytes.
+	// reports is keyed by requests with only Site and Shard.
 	reports map[shareRequest]shareReport
 }
 
@@ -45,7 +49,9 @@ func (r *shareRegistry) recordReport(_ context.Context, request shareRequest) (m
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	key := shareRequest{Site: request.Site, Shard: request.Shard}
-	if r.reports[key].remainingBytes != request.RemainingBytes {
+	if !request.IsLinkLimited {
+		delete(r.reports, key)
+	} else if r.reports[key].remainingBytes != request.RemainingBytes {
 		r.reports[key] = shareReport{request.RemainingBytes, time.Now()}
 	}
 	for other, report := range r.reports {
@@ -72,7 +78,11 @@ func (c *relayClient) updateProposalLimit(ctx context.Context) {
 	for len(shards) > 1 && host.Sleep(ctx, shareInterval) == nil {
 		state, _ := c.env.Topology.Get()
 		registry, _ := c.env.Config.FindAgent(shards[0].Name, state.PrimarySite)
-		request := shareRequest{Site: c.env.Node.Site, Shard: c.env.Node.Shard, RemainingBytes: c.remainingBytes.Load()}
+		slowTime := c.slowTransferTime.Load()
+		request := shareRequest{
+			Site: c.env.Node.Site, Shard: c.env.Node.Shard, RemainingBytes: c.remainingBytes.Load(),
+			IsLinkLimited: slowTime != nil && time.Since(*slowTime) < linkLimitLease,
+		}
 		maxRemainingBytes, _ := shareEndpoint.Call(ctx, c.env.Client, registry, request)
 		c.proposalLimit.Store(computeProposalLimit(request.RemainingBytes, maxRemainingBytes))
 	}

@@ -11,8 +11,9 @@ import (
 func TestShardsOfASiteGetConnectionsInProportionToTheirRemainders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		registry := shareRegistry{reports: map[shareRequest]shareReport{}}
+		isLinkLimited := true
 		getLimit := func(site, shard string, remainingBytes int64) int64 {
-			maxRemainingBytes, err := registry.recordReport(t.Context(), shareRequest{site, shard, remainingBytes})
+			maxRemainingBytes, err := registry.recordReport(t.Context(), shareRequest{site, shard, remainingBytes, isLinkLimited})
 			require.NoError(t, err)
 			return computeProposalLimit(remainingBytes, maxRemainingBytes)
 		}
@@ -24,5 +25,9 @@ func TestShardsOfASiteGetConnectionsInProportionToTheirRemainders(t *testing.T) 
 		time.Sleep(shareLease)
 		require.Zero(t, getLimit("east", "large", 1000))
 		require.Zero(t, getLimit("east", "half", 400), "a shard without progress limits no other")
+		require.EqualValues(t, 4, getLimit("east", "small", 200))
+		isLinkLimited = false
+		require.Zero(t, getLimit("east", "half", 399))
+		require.Zero(t, getLimit("east", "small", 199), "a shard that its own servers limit leaves the link to the others")
 	})
 }

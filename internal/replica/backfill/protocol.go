@@ -126,6 +126,8 @@ type readHeader struct {
 	// WaitDuration is the part of the read that does not depend on its size: the statements around the rows, which are slow on
 	// a busy server, and the waits for a standby's replay or a replica's applier.
 	WaitDuration time.Duration `json:"wait_duration"`
+	// RowsDuration is the part that depends on the table: reading, hashing and compressing its rows, and waiting for the digest index.
+	RowsDuration time.Duration `json:"rows_duration"`
 }
 
 const (

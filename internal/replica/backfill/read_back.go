@@ -18,12 +18,14 @@ import (
 // The target's hasher follows a slot on the target's own WAL, and its scrub reads the stored rows back. So that both run beside
 // the load without decoding a loaded row, the unsettled tables belong to catalog.LoadPublicationName, which then omits inserts.
 // A table that is mostly TOAST is read back behind its loaders. Any other has no change published, and is read back once it is
-// settled, beside its index builds.
+// settled, beside its index builds. The walsender still reads each loaded row, on one processor, so the slot is created late.
 const (
-	// The hasher starts before the load ends if at most maxHiddenTableCount tables remain, with at least
+	// The hasher can start before the load ends if at most maxHiddenTableCount tables remain, with at least
 	// minHiddenChunkCount times copy.chunk_size. Each change of a publication costs the walsender a visit of all tables.
 	maxHiddenTableCount = 2000
 	minHiddenChunkCount = 2
+	// toastBytesPerHeapByte is the ratio of the rates at which a walsender or the scrub passes them.
+	toastBytesPerHeapByte = 4
 	// tablesPerPublication is the number of tables that one transaction locks.
 	tablesPerPublication = 200
 	// feedStartTimeout is how long the builds wait for the hasher's slot, which cannot be created during a blocking one.
@@ -38,10 +40,6 @@ const (
 	leavePublicationsQuery = `
 		SELECT coalesce(string_agg(format('ALTER PUBLICATION %I DROP TABLE ONLY %s;', pubname, prrelid::regclass), ''), '')
 		FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE prrelid = ANY ($1) AND pubname ~ $2`
-	// isSlotFullQuery compares the WAL that a slot may still retain with a quarter of the limit.
-	isSlotFullQuery = `
-		SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database()
-			AND safe_wal_size < pg_size_bytes(current_setting('max_slot_wal_keep_size')) / 4)`
 	// lateBuildsQuery returns the WAL that a slot may retain, and the tables with an index that only schema.Finish builds.
 	lateBuildsQuery = `
 		SELECT min(pg_size_bytes(setting || unit)), ARRAY(
@@ -60,10 +58,11 @@ type readBack struct {
 	startFeed         func(context.Context) error
 	requests, started chan struct{}
 	minHiddenBytes    int64
-	isFeedRequested   bool
-	// wasSlotFull is the result of the query at slotCheckTime.
-	wasSlotFull   bool
-	slotCheckTime time.Time
+	// isHiding is true once the unsettled tables belong in the load publication. The hasher may start with hasHiddenTables,
+	// which says that they have been moved there.
+	isHiding, hasHiddenTables       bool
+	isFeedRequested, hasAwaitedFeed bool
+	dueCheckTime                    time.Time
 }
 
 func (c *Copier) newReadBack(ctx context.Context) *readBack {
@@ -117,23 +116,28 @@ func (r *readBack) advance(ctx context.Context, isBuilding bool) error {
 			toPublish = append(toPublish, table)
 		}
 	}
-	startsFeed := !r.isFeedRequested && r.startFeed != nil &&
-		(unsettledCount == 0 || unsettledCount <= maxHiddenTableCount && (unsettledBytes > r.minHiddenBytes || len(isExposed) > 0))
-	if startsFeed {
-		if startsFeed, err = r.fitsLateBuilds(ctx); err != nil {
+	// The hasher of a resumed copy can be running.
+	isResumed := !r.isHiding && len(isExposed) > 0
+	if !r.isHiding && r.startFeed != nil &&
+		(unsettledCount == 0 || unsettledCount <= maxHiddenTableCount && (unsettledBytes > r.minHiddenBytes || isResumed)) {
+		if r.isHiding, err = r.fitsLateBuilds(ctx); err != nil {
 			return err
 		}
+		r.isFeedRequested = r.isHiding && isResumed
 	}
-	if !startsFeed && !r.isFeedRequested {
+	if !r.isHiding {
 		toHide = nil
 	}
 	if err := r.moveTables(ctx, toPublish, toHide, unsettledCount > 0); err != nil {
 		return fmt.Errorf("change the publications of the loading tables: %w", err)
 	}
-	if r.isFeedRequested = r.isFeedRequested || startsFeed; r.isFeedRequested {
+	r.hasHiddenTables = r.isHiding
+	if r.isFeedRequested {
 		sendSignal(r.requests)
 	}
-	if startsFeed && !isBuilding && unsettledCount < len(r.state) {
+	r.requestFeedIfDue()
+	if r.isFeedRequested && !r.hasAwaitedFeed && !isBuilding && unsettledCount < len(r.state) {
+		r.hasAwaitedFeed = true
 		select {
 		case <-r.started:
 		case <-time.After(feedStartTimeout):
@@ -142,18 +146,39 @@ func (r *readBack) advance(ctx context.Context, isBuilding bool) error {
 	return nil
 }
 
-// isSlotFull reports whether the loaders must pause. The slot retains their WAL until a blocking build commits.
-func (r *readBack) isSlotFull(ctx context.Context, isBuilding bool) (bool, error) {
-	if !isBuilding || !r.isFeedRequested {
-		return false, nil
+// pollFeed calls requestFeedIfDue, which visits every table, at most once in barrierInterval.
+func (r *readBack) pollFeed() {
+	if time.Since(r.dueCheckTime) > barrierInterval {
+		r.dueCheckTime = time.Now()
+		r.requestFeedIfDue()
 	}
-	if time.Since(r.slotCheckTime) > barrierInterval {
-		r.slotCheckTime = time.Now()
-		if err := r.conn.QueryRow(ctx, isSlotFullQuery).Scan(&r.wasSlotFull); err != nil {
-			return false, fmt.Errorf("read the WAL that the hasher's slot retains: %w", err)
+}
+
+func (r *readBack) requestFeedIfDue() {
+	if !r.isFeedRequested && r.hasHiddenTables && isFeedDue(r.state, r.minHiddenBytes) {
+		r.isFeedRequested = true
+		sendSignal(r.requests)
+	}
+}
+
+// isFeedDue reports whether the rows that can be read back outweigh the narrow rows that a walsender would still have to read,
+// or the builds of a heap of at least longBuildBytes are about to keep the slot from being created.
+func isFeedDue(state copyState, longBuildBytes int64) bool {
+	var balance int64
+	for _, table := range state {
+		loadedBytes, isSettled := table.estimateLoadedBytes(), table.getPhase() == tableSettled
+		switch {
+		case isSettled && table.source.SecondaryIndexCount > 0 && table.source.HeapBytes >= longBuildBytes:
+			return true
+		case table.source.isMostlyTOAST():
+			balance += loadedBytes / toastBytesPerHeapByte
+		case isSettled:
+			balance += loadedBytes
+		default:
+			balance -= table.source.SizeBytes - loadedBytes
 		}
 	}
-	return r.wasSlotFull, nil
+	return balance >= 0
 }
 
 func isLockFailure(err error) bool {

@@ -25,6 +25,8 @@ type relayClient struct {
 	policy relayPolicy
 	// proposalLimit is the result of computeProposalLimit for the remainingBytes of this copy.
 	remainingBytes, proposalLimit atomic.Int64
+	// slowTransferTime is when the blocks of a read from the donor last spent half of the target latency on the link.
+	slowTransferTime atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	isPreparing bool

@@ -140,11 +140,12 @@ func (r *round) handleEvents() error {
 		previousNumber = passedNumber
 		finished := r.finisher.GetChanged()
 		// Even a round that ends at once loads one window.
-		isEnding := r.controls.isPaused() || !isFirst && !r.endTime.IsZero() && time.Now().After(r.endTime)
+		isEnding := r.controls.isPaused() || !isFirst && r.isEndDue()
 		if err := r.advanceTables(passedNumber); err != nil {
 			return err
 		}
-		if isSlotFull, err := r.readBack.isSlotFull(r.ctx, r.finisher.IsBuilding()); err != nil {
+		r.readBack.pollFeed()
+		if isSlotFull, err := r.slotGuard.mustPause(r.ctx, r.conn, r.finisher.IsBuilding()); err != nil {
 			return err
 		} else if err := r.startLoaders(isEnding, isSlotFull); err != nil {
 			return err
@@ -170,6 +171,12 @@ func (r *round) handleEvents() error {
 			return context.Cause(r.ctx)
 		}
 	}
+}
+
+// isEndDue is false during a blocking build, behind which the next round's applier could wait while nothing loads.
+func (r *round) isEndDue() bool {
+	return !r.endTime.IsZero() && time.Now().After(r.endTime) &&
+		!(r.finisher.IsBlockingApplier() && slices.ContainsFunc(r.lanes, func(next *lane) bool { return len(next.tables) > 0 }))
 }
 
 func (r *round) isIdle() bool {
@@ -385,11 +392,20 @@ func (r *round) advanceTables(passedNumber int) error {
 		table.setPhase(tableSettled)
 	}
 	r.progress.addCompletedTables(len(settled))
+	r.logSettledTables(settled)
 	if len(r.settled) == 0 {
 		r.settledTime = time.Now()
 	}
 	r.settled = append(r.settled, settled...)
 	return nil
+}
+
+func (r *round) logSettledTables(tables []*tableState) {
+	for _, table := range tables {
+		if table.source.SizeBytes >= maintenance.MinLoggedBytes {
+			r.env.Logger.Info("loaded a table", "table", table.definition.Name.String(), "row_count", table.rowCount)
+		}
+	}
 }
 
 // finishSettledTables delays the builds if the load is about to end and the hasher has no slot, which could not be created

@@ -98,12 +98,13 @@ func (r *round) changeUsage(next *lane, byteCount int64, direction int) {
 
 // chooseProposalWindow returns the window of the next proposal, or nil if there can be none. A site that is behind reads
 // from the donor too if the other sites supply less than its link and its loaders take.
-func (r *round) chooseProposalWindow() *window {
+func (r *round) chooseProposalWindow(next *lane) *window {
 	limit := r.relay.proposalLimit.Load()
 	switch {
 	case r.isBehind && r.catchUpWindow.hasRoom():
 		return &r.catchUpWindow
-	case r.isBehind && !r.isCatchUpSlow, !r.proposalWindow.hasRoom(), limit > 0 && int64(r.proposalWindow.chunkCount) >= limit:
+	case r.isBehind && !r.isCatchUpSlow, !r.proposalWindow.hasRoom(), !next.readWindow.hasRoom(),
+		limit > 0 && int64(r.proposalWindow.chunkCount) >= limit:
 		return nil
 	}
 	return &r.proposalWindow
@@ -116,6 +117,7 @@ func (r *round) changeTransferUsage(next *chunk, direction int) {
 		r.catchUpWindow.changeUsage(next.ExpectedBytes, direction)
 	} else if next.ProposerSite == r.env.Node.Site {
 		r.proposalWindow.changeUsage(next.ExpectedBytes, direction)
+		next.table.lane.readWindow.changeUsage(next.ExpectedBytes, direction)
 	}
 }
 
@@ -154,7 +156,7 @@ func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
 				r.startExport(table)
 				break
 			}
-			chosen := r.chooseProposalWindow()
+			chosen := r.chooseProposalWindow(next)
 			if needsOffers = true; chosen == nil {
 				break
 			}
@@ -209,6 +211,9 @@ func (r *round) reserveProposal(table *tableLoad, chosen *window) *chunk {
 	// Half of a lane's window can be on the link, and the other half must occupy its loaders and their queue.
 	laneChunkCount := int64(max(2*(table.lane.loaderLimit+minChunksInFlight), chunksPerWindow))
 	chunkBytes := min(min(r.transferWindow.size, chosen.size)/chunksPerWindow, table.lane.window.size/laneChunkCount)
+	if chosen == &r.proposalWindow {
+		chunkBytes = min(chunkBytes, table.lane.readWindow.size/chunksPerWindow)
+	}
 	reserved := &chunk{table: table}
 	reserved.ProposerSite, reserved.IsCatchUp = r.env.Node.Site, chosen == &r.catchUpWindow
 	reserved.NeedsDonor = r.isBehind && !reserved.IsCatchUp
@@ -380,8 +385,13 @@ func (r *round) recordTransfer(received *chunk, endTime time.Time, err error) {
 	targetLatency := r.getTargetLatency()
 	if r.isDirect(received) {
 		policy.directDuration, policy.directBytes = endTime.Sub(received.startTime), received.ExpectedBytes
-		// A smaller window would not shorten the donor's fixed delay. Like a round trip, the window must cover it.
-		received.startTime = received.startTime.Add(min(received.response.header.WaitDuration, policy.directDuration))
+		if 2*endTime.Sub(received.headerTime) > targetLatency {
+			r.relay.slowTransferTime.Store(&endTime)
+		}
+		header := received.response.header
+		received.table.lane.readWindow.recordLatency(received.ExpectedBytes, header.RowsDuration, targetLatency)
+		// Like a round trip, the other windows must cover the donor's fixed delay and its work on this table.
+		received.startTime = received.startTime.Add(min(header.WaitDuration+header.RowsDuration, policy.directDuration))
 		r.proposalWindow.recordLatency(received.ExpectedBytes, endTime.Sub(received.startTime), targetLatency)
 	} else {
 		policy.recordSuccess(received.RelaySite)

@@ -28,6 +28,9 @@ import (
 // MaxBlockingLag is how long after Queue.RecordCaughtUp a build may block the applier.
 const MaxBlockingLag = 5 * time.Second
 
+// MinLoggedBytes is the size of a table from which the steps of its initial copy are logged.
+const MinLoggedBytes = 16 << 20
+
 const (
 	// A build may block the applier if the heap has at most maxBlockingHeapBytes and a logSizeDivisor-th of log.max_size.
 	// That takes a minute or two, where concurrent builds, which read the heap twice each, can outlast the other loads.
@@ -207,6 +210,15 @@ func (q *Queue) IsBuilding() bool {
 	return slices.ContainsFunc(q.running, func(running *task) bool { return running.buildID != 0 })
 }
 
+// IsBlockingApplier reports whether a build of more than a moment holds a lock that conflicts with writes.
+func (q *Queue) IsBlockingApplier() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.running, func(running *task) bool {
+		return running.buildID != 0 && !running.isExclusive && running.table.HeapBytes > tinyHeapBytes
+	})
+}
+
 // RecordCaughtUp says that the applier has no backlog.
 func (q *Queue) RecordCaughtUp() {
 	q.caughtUpTime.Store(new(time.Now()))
@@ -339,9 +351,13 @@ func (q *Queue) runTasks(ctx context.Context) (err error) {
 				return err
 			}
 		}
+		startTime := time.Now()
 		err := next.run(ctx, conn)
 		if conn.IsClosed() {
 			return cmp.Or(err, net.ErrClosed)
+		} else if err == nil && next.table.SizeBytes >= MinLoggedBytes {
+			q.env.Logger.Info("completed a maintenance statement", "table_oid", next.table.OID,
+				"statement", cmp.Or(next.vacuumSQL, "CREATE INDEX"), "duration", time.Since(startTime).Round(time.Millisecond).String())
 		}
 		q.completeTask(next, err)
 	}

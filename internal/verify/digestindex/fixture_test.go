@@ -147,14 +147,28 @@ func (f *fixture) sealCheckpoint() digest.Checkpoint {
 
 // beginScan returns a scan whose snapshot ends at position, and a chunk with rows.
 func (f *fixture) beginScan(table testTable, position change.Position, rows ...[]string) (*Scan, *Chunk, error) {
-	indexed := f.getTable(table)
-	chunk, err := NewChunk(indexed)
+	scan, err := f.index.OpenScan(f.getTable(table).ID)
+	require.NoError(f, err)
+	if err = scan.SetSnapshot(newSnapshot(position)); err != nil {
+		scan.Close()
+	}
+	return scan, f.newChunk(table, rows), err
+}
+
+func (f *fixture) newChunk(table testTable, rows [][]string) *Chunk {
+	chunk, err := NewChunk(f.getTable(table))
 	require.NoError(f, err)
 	for _, row := range rows {
 		require.NoError(f, chunk.AddRow(newValues(row...)))
 	}
-	scan, err := f.index.BeginScan(indexed.ID, newSnapshot(position))
-	return scan, chunk, err
+	return chunk
+}
+
+func (f *fixture) beginMissedScan(id TableID, position change.Position) *Scan {
+	scan, err := f.index.OpenMissedScan(id)
+	require.NoError(f, err)
+	require.NoError(f, scan.SetSnapshot(newSnapshot(position)))
+	return scan
 }
 
 // scrubTable runs a whole pass in which storage holds rows and nothing changes.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/walscan"
 )
 
@@ -87,10 +86,8 @@ func (x *Index) ListMissedBatches(id TableID, visit func(MissedBatch) error) err
 	return err
 }
 
-// BeginMissedScan is BeginScan for MergeMissedRows.
-func (x *Index) BeginMissedScan(id TableID, readSnapshot snapshot.Snapshot) (*Scan, error) {
-	return x.beginScan(id, readSnapshot, true)
-}
+// OpenMissedScan is OpenScan for MergeMissedRows.
+func (x *Index) OpenMissedScan(id TableID) (*Scan, error) { return x.openScan(id, true) }
 
 // MergeMissedRows merges chunk, which has the visible rows at the locations of batch. The feed must have passed every
 // transaction that the snapshot includes.

@@ -26,8 +26,7 @@ func TestDeleteBeforeTheMissedRowsOfATableWithoutAKeyRequiresAGapPass(t *testing
 			require.NoError(t, chunk.AddRow(newValues(row...)))
 		}
 		require.NoError(t, f.index.ListMissedBatches(f.getTable(table).ID, func(batch MissedBatch) error {
-			scan, err := f.index.BeginMissedScan(f.getTable(table).ID, newSnapshot(f.getPosition()))
-			require.NoError(t, err)
+			scan := f.beginMissedScan(f.getTable(table).ID, f.getPosition())
 			defer scan.Close()
 			return scan.MergeMissedRows(chunk, batch)
 		}))

@@ -17,10 +17,13 @@ var ErrSnapshotTooOld = errors.New("the feed is too far ahead of the snapshot")
 // the changes of the transactions that the snapshot does not include, as decided by their xids.
 type Scan struct {
 	// Worker, if not nil, accounts for the waits of the merges.
-	Worker   *stage.Worker
-	index    *Index
-	tableID  TableID
-	snapshot snapshot.Snapshot
+	Worker  *stage.Worker
+	index   *Index
+	tableID TableID
+	// snapshot is nil before SetSnapshot. Until then, applied has the transactions that precede the tracked changes.
+	snapshot        *snapshot.Snapshot
+	applied         visibilityTracker
+	readsMissedRows bool
 	// writes has the changes from event number start on. The index's mutex guards both.
 	writes *writeLog
 	start  int
@@ -35,34 +38,52 @@ type scanSet struct {
 	shared *writeLog
 }
 
-// BeginScan must be called at once after readSnapshot is taken, and the Scan must be closed. It returns
-// ErrSnapshotTooOld if the index already has a transaction that readSnapshot lacks, or the table HasMissedRows.
-// For a keyless table, which has one Scan at a time, it also begins a pass.
-func (x *Index) BeginScan(id TableID, readSnapshot snapshot.Snapshot) (*Scan, error) {
-	return x.beginScan(id, readSnapshot, false)
-}
+// OpenScan returns a Scan that needs SetSnapshot, and must be closed. In a table with a key it tracks the changes from now on.
+// So the feed can never outrun the snapshot, which needs only the transactions that were applied before this call.
+func (x *Index) OpenScan(id TableID) (*Scan, error) { return x.openScan(id, false) }
 
-func (x *Index) beginScan(id TableID, readSnapshot snapshot.Snapshot, readsMissedRows bool) (*Scan, error) {
+func (x *Index) openScan(id TableID, readsMissedRows bool) (*Scan, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	t := x.trees.tables.byID[id]
 	if t == nil {
 		return nil, ErrTableDropped
 	}
-	if t.HasMissedRows() && !readsMissedRows ||
-		!readQueue(&x.queue, func() bool { return x.queue.visibility.includesApplied(readSnapshot) }) {
-		return nil, ErrSnapshotTooOld
+	scan := &Scan{index: x, tableID: id, readsMissedRows: readsMissedRows}
+	if !t.IsKeyless() {
+		scan.applied = x.copyVisibility()
+		t.scans.addScan(scan)
 	}
-	if t.IsKeyless() && !readsMissedRows {
-		x.trees.markDirty(t)
-		t.beginPass()
-	}
-	if t.scans.shared == nil {
-		t.scans.shared = newWriteLog(nil)
-	}
-	scan := &Scan{index: x, tableID: id, snapshot: readSnapshot, writes: t.scans.shared, start: t.scans.shared.getEnd()}
-	t.scans.open = append(t.scans.open, scan)
 	return scan, nil
+}
+
+// SetSnapshot takes the snapshot of the reads, which must follow OpenScan. After ErrSnapshotTooOld it can take a later one. That
+// error also lasts while the table HasMissedRows.
+//
+// A keyless table has one Scan at a time, which begins a pass and must receive its snapshot before the feed passes that.
+func (s *Scan) SetSnapshot(readSnapshot snapshot.Snapshot) error {
+	x := s.index
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	t := x.trees.tables.byID[s.tableID]
+	if t == nil {
+		return ErrTableDropped
+	}
+	if t.IsKeyless() {
+		s.applied = x.copyVisibility()
+	}
+	if t.HasMissedRows() && !s.readsMissedRows || !s.applied.includesApplied(readSnapshot) {
+		return ErrSnapshotTooOld
+	}
+	s.snapshot, s.applied = &readSnapshot, visibilityTracker{}
+	if t.IsKeyless() {
+		if !s.readsMissedRows {
+			x.trees.markDirty(t)
+			t.beginPass()
+		}
+		t.scans.addScan(s)
+	}
+	return nil
 }
 
 // Close ends the tracking of changes.
@@ -90,7 +111,14 @@ func (s *Scan) LimitToKeys(keys []change.Tuple) error {
 }
 
 func (s *Scan) findChange(key []byte) *changedKey {
-	return s.writes.findChange(key, s.start, &s.snapshot)
+	return s.writes.findChange(key, s.start, s.snapshot)
+}
+
+func (s *scanSet) addScan(scan *Scan) {
+	if s.shared == nil {
+		s.shared = newWriteLog(nil)
+	}
+	scan.writes, scan.start, s.open = s.shared, s.shared.getEnd(), append(s.open, scan)
 }
 
 // trimSharedLog discards the events that no scan needs. The scans are in the order of their start.
@@ -102,12 +130,12 @@ func (s *scanSet) trimSharedLog() {
 	}
 }
 
-// recordKeyedWrite adds write to the log of each scan whose snapshot lacks it.
+// recordKeyedWrite adds write to the log of each scan whose snapshot lacks it, or is unknown.
 func (s *scanSet) recordKeyedWrite(write *keyedWrite) {
 	isInSharedLog := false
 	for _, scan := range s.open {
 		isShared := scan.writes == s.shared
-		if isShared && isInSharedLog || scan.snapshot.IsVisible(write.operation.xid) {
+		if isShared && isInSharedLog || scan.snapshot != nil && scan.snapshot.IsVisible(write.operation.xid) {
 			continue
 		}
 		scan.writes.addWrite(write)

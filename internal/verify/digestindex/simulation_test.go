@@ -48,6 +48,7 @@ type simulation struct {
 	states                 [][][]simulatedRow
 	transactions           [][]change.Change
 	scans                  []simulatedScan
+	openScans              map[int]openScan
 	checkedCount, gapCount int
 	missedBatchCounts      [2]int
 }
@@ -62,7 +63,7 @@ func TestIncrementalIndexEqualsRebuiltOneAtEveryCheckpoint(t *testing.T) {
 			if seed%2 == 1 {
 				keyed.Catalog.Columns = append(keyed.Catalog.Columns, catalog.Column{Name: "total", IsGenerated: true})
 			}
-			s := &simulation{
+			s := &simulation{openScans: map[int]openScan{},
 				fixture: newFixture(t, keyed, newTestTable("keyless", true)),
 				random:  rand.New(rand.NewPCG(seed, 0)), states: [][][]simulatedRow{{nil, nil}},
 				transactions: [][]change.Change{nil},
@@ -121,7 +122,7 @@ func (s *simulation) runStep() {
 			s.skipGap()
 		}
 		s.closeIndex()
-		s.scans = nil
+		s.scans, s.openScans = nil, map[int]openScan{}
 		s.openIndex()
 		s.index.ObserveSnapshot(newSnapshot(s.getPosition()))
 	}
@@ -226,6 +227,27 @@ func (s *simulation) changeRow(table testTable, rows *[]simulatedRow) change.Cha
 	return table.newChange(change.OperationUpdate, oldTuple, newTuple(sent...))
 }
 
+// openScan has no snapshot yet. It needs the transactions up to position.
+type openScan struct {
+	*Scan
+	position change.Position
+}
+
+// takeOpenScan returns the scan that the last call opened, so that the feed has often advanced since.
+func (s *simulation) takeOpenScan(tableIndex int) openScan {
+	table := s.getTable(s.tables[tableIndex])
+	scan, err := s.index.OpenScan(table.ID)
+	require.NoError(s, err)
+	if table.IsKeyless() {
+		return openScan{scan, s.getPosition()}
+	}
+	previous, hasPrevious := s.openScans[tableIndex]
+	if s.openScans[tableIndex] = (openScan{scan, s.getPosition()}); !hasPrevious {
+		return s.takeOpenScan(tableIndex)
+	}
+	return previous
+}
+
 // startScan reads the selected rows in a snapshot that may lack the last committed transaction. It
 // returns nil if the index rejects the snapshot.
 func (s *simulation) startScan(
@@ -240,7 +262,9 @@ func (s *simulation) startScan(
 			rows = append(rows, row.values)
 		}
 	}
-	scan, chunk, err := s.beginScan(s.tables[tableIndex], position, rows...)
+	opened := s.takeOpenScan(tableIndex)
+	scan, chunk := opened.Scan, s.newChunk(s.tables[tableIndex], rows)
+	err := scan.SetSnapshot(newSnapshot(position))
 	for _, row := range oldRows {
 		if pages == (PageRange{}) {
 			require.NoError(s, chunk.AddRow(newValues(row...)))
@@ -249,8 +273,9 @@ func (s *simulation) startScan(
 		}
 	}
 	chunk.MarkAsPrecedingGap(len(rows))
-	if position < s.getPosition() {
+	if position < opened.position {
 		require.ErrorIs(s, err, ErrSnapshotTooOld)
+		scan.Close()
 		return nil
 	}
 	require.NoError(s, err)
@@ -271,8 +296,7 @@ func (s *simulation) startMissedScan(tableIndex int, pages PageRange, batch Miss
 			require.NoError(s, chunk.AddRow(newValues(row.values...)))
 		}
 	}
-	scan, err := s.index.BeginMissedScan(table.ID, newSnapshot(s.getHead()))
-	require.NoError(s, err)
+	scan := s.beginMissedScan(table.ID, s.getHead())
 	s.scans = append(s.scans, simulatedScan{tableIndex: tableIndex, pages: pages, barrier: s.getHead(), finish: func() {
 		require.NoError(s, scan.MergeMissedRows(chunk, batch))
 		scan.Close()

@@ -40,6 +40,12 @@ func (v *visibilityTracker) isAppliedVisible() bool {
 	return v.observed != nil && len(v.invisibleXIDs) == 0
 }
 
+func (x *Index) copyVisibility() visibilityTracker {
+	return readQueue(&x.queue, func() visibilityTracker {
+		return visibilityTracker{invisibleXIDs: slices.Clone(x.queue.visibility.invisibleXIDs), observed: x.queue.visibility.observed}
+	})
+}
+
 // ObserveSnapshot records a snapshot of the copy that was taken after the one of the previous call.
 func (x *Index) ObserveSnapshot(observed snapshot.Snapshot) {
 	x.queue.updateState(func(state *feedState) { state.visibility.observe(observed) })

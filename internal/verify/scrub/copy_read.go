@@ -11,7 +11,6 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
-	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 	"lagproof.dev/lagproof/internal/verify/hasher"
@@ -20,8 +19,6 @@ import (
 const (
 	// maxMergeStall is how long after the last merge a copy waits for memory. Afterwards it reads without hashing.
 	maxMergeStall = 10 * time.Second
-	// maxSnapshotCount is the number of rejected snapshots after which a copy reads a range without hashing it.
-	maxSnapshotCount = 30
 	// maxReservedRowCount bounds the allocation for a range that turns out to be too large to read.
 	maxReservedRowCount = 500_000
 	// maxCopyRowSize bounds the text that is built for one row.
@@ -57,9 +54,14 @@ type copyRead struct {
 // WaitForMemory implements backfill.RangeClaim.
 func (r *copyRead) WaitForMemory(ctx context.Context) {
 	defer stage.Enter(ctx, stage.WaitOutput)()
+	limit := r.service.env.Config.Scrub.Workers * windowRowsPerWorker
+	// A range of a few large rows does not queue behind the narrow ones.
+	if rowCount := r.share.estimateRowCount(r.table.ID, r.tuples); rowCount > 0 && rowCount < minChunkRowCount {
+		limit *= 2
+	}
 	for r.failure == nil {
 		backlog, changed := r.copyBacklog.Get()
-		if backlog.rowCount < r.service.env.Config.Scrub.Workers*windowRowsPerWorker {
+		if backlog.rowCount < limit {
 			return
 		}
 		select {
@@ -86,18 +88,19 @@ func (r *copyRead) Read(
 			r.failure = decoder.DecodeRow(data, addRow)
 		}
 	}
-	for snapshotCount := 1; ; snapshotCount++ {
-		err = snapshot.Read(ctx, conn, definition, func(reader *snapshot.Reader) error {
-			if err := r.beginScan(ctx, conn, reader); errors.Is(err, digestindex.ErrSnapshotTooOld) && snapshotCount < maxSnapshotCount {
-				return err
-			} else if err != nil {
-				r.failure = err
-			}
-			return r.readCounted(ctx, reader, func() error { return read(reader, hashRow) })
-		})
-		if !errors.Is(err, digestindex.ErrSnapshotTooOld) || host.Sleep(ctx, time.Duration(snapshotCount)*time.Millisecond/2) != nil {
-			break
+	readRows := func(reader *snapshot.Reader, rejection error) error {
+		if r.failure = rejection; rejection == nil {
+			r.failure = r.prepareChunk(ctx, conn)
 		}
+		return r.readCounted(ctx, reader, func() error { return read(reader, hashRow) })
+	}
+	if r.failure == nil {
+		r.scan, r.failure = r.index.OpenScan(r.table.ID)
+	}
+	if r.failure == nil {
+		err = readAccepted(ctx, conn, definition, r.scan, readRows)
+	} else {
+		err = snapshot.Read(ctx, conn, definition, func(reader *snapshot.Reader) error { return read(reader, hashRow) })
 	}
 	if r.wasRead = err == nil; r.wasRead && r.failure == nil {
 		r.barrier = r.service.hasher.NewBarrier()
@@ -107,13 +110,7 @@ func (r *copyRead) Read(
 	return err
 }
 
-func (r *copyRead) beginScan(ctx context.Context, conn *pgx.Conn, reader *snapshot.Reader) (err error) {
-	if r.failure != nil {
-		return r.failure
-	}
-	if r.scan, err = r.index.BeginScan(r.table.ID, reader.Snapshot); err != nil {
-		return err
-	}
+func (r *copyRead) prepareChunk(ctx context.Context, conn *pgx.Conn) (err error) {
 	if r.chunk, err = digestindex.NewChunk(r.table); err != nil {
 		return err
 	}

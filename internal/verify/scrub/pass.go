@@ -12,6 +12,9 @@ import (
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
+// minLoggedBytes is the size of a table from which the end of its first pass is logged.
+const minLoggedBytes = 16 << 20
+
 var errUnreadablePages = errors.New("unreadable pages prevent its first complete scrub; the PostgreSQL log names them")
 
 // tableScrubber runs one job.
@@ -45,6 +48,9 @@ func (s *tableScrubber) runPass(ctx context.Context, requiredPass uint32) error 
 	}
 	if table.ScrubbedAt.IsZero() {
 		return fmt.Errorf("table %s: %w", table.Catalog.Name, errUnreadablePages)
+	}
+	if !s.table.IsBuilt && table.Pass.SizeBytes >= minLoggedBytes {
+		s.service.env.Logger.Info("hashed a table", "table", table.Catalog.Name.String(), "row_count", table.KeyCount)
 	}
 	return nil
 }

@@ -20,6 +20,9 @@ import (
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
+// maxSnapshotCount snapshots span about a second, in which a commit that the feed has applied becomes visible.
+const maxSnapshotCount = 10
+
 // scanReader reads one table in one snapshot, and isolates the parts that storage cannot return.
 type scanReader struct {
 	table  digestindex.Table
@@ -45,20 +48,45 @@ func (s *tableScrubber) runScan(
 	}
 }
 
+// readAccepted calls read in the first snapshot that scan accepts. The last of maxSnapshotCount is passed on with its rejection.
+func readAccepted(
+	ctx context.Context, conn *pgx.Conn, table *catalog.Table, scan *digestindex.Scan,
+	read func(reader *snapshot.Reader, rejection error) error,
+) error {
+	for snapshotCount := 1; ; snapshotCount++ {
+		var isRepeated bool
+		err := snapshot.Read(ctx, conn, table, func(reader *snapshot.Reader) error {
+			rejection := scan.SetSnapshot(reader.Snapshot)
+			if isRepeated = errors.Is(rejection, digestindex.ErrSnapshotTooOld) && snapshotCount < maxSnapshotCount; isRepeated {
+				return nil
+			}
+			return read(reader, rejection)
+		})
+		if err != nil || !isRepeated {
+			return err
+		} else if err := host.Sleep(ctx, time.Millisecond<<snapshotCount); err != nil {
+			return err
+		}
+	}
+}
+
 func (s *tableScrubber) tryScan(
 	ctx context.Context, read func(*scanReader) error, merge func(*digestindex.Scan) error,
 ) error {
 	var scan *digestindex.Scan
-	beginScan := s.index.BeginScan
+	openScan := s.index.OpenScan
 	if s.table.HasMissedRows() {
-		beginScan = s.index.BeginMissedScan
+		openScan = s.index.OpenMissedScan
 	}
 	barrier := s.service.hasher.NewBarrier()
 	defer barrier.Close()
 	defer stage.Enter(ctx, stage.WaitDatabase)()
-	err := s.service.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		err := snapshot.Read(ctx, conn.Conn(), s.table.Catalog, func(reader *snapshot.Reader) (err error) {
-			if scan, err = beginScan(s.table.ID, reader.Snapshot); err != nil {
+	err := s.service.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+		if scan, err = openScan(s.table.ID); err != nil {
+			return err
+		}
+		err = readAccepted(ctx, conn.Conn(), s.table.Catalog, scan, func(reader *snapshot.Reader, err error) error {
+			if err != nil {
 				return err
 			}
 			reader.ChecksEncoding = true

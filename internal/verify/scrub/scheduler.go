@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	minScheduleDelay = 20 * time.Millisecond
 	scheduleInterval = time.Second
 	// idleIntervalPerTable gives the time between two runs of schedule while nobody waits for the scrub.
 	idleIntervalPerTable = time.Millisecond
@@ -104,7 +105,9 @@ func (s *scheduler) run(ctx context.Context) {
 		startTime := time.Now()
 		interval := s.schedule(ctx)
 		s.evaluations.Update(func(*struct{}) {})
-		_ = host.Sleep(ctx, min(idleTimeFactor*time.Since(startTime), scheduleInterval))
+		// With few tables, a long run has only waited for the index.
+		maxDelay := min(max(idleIntervalPerTable*time.Duration(s.tableCount.Load()), minScheduleDelay), scheduleInterval)
+		_ = host.Sleep(ctx, min(idleTimeFactor*time.Since(startTime), maxDelay))
 		select {
 		case <-event:
 		case <-s.index.GetScrubSignal():
