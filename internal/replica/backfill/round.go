@@ -12,6 +12,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -256,7 +257,7 @@ func (r *round) startLoader(table *tableLoad, load func(context.Context, *pgx.Co
 			if conn, err = apply.Connect(ctx, r.env.GetStageDatabase(stage.Load), "copy"); err != nil {
 				return err
 			}
-			_, err = conn.Exec(ctx, loaderSettingsSQL)
+			_, err = conn.Exec(ctx, loaderSettingsSQL, dialect.Adapter)
 		}
 		if err == nil {
 			err = load(ctx, conn)
