@@ -137,7 +137,8 @@ func (r *Reader) CountTuples(ctx context.Context, tuples Range) (rowCount int64,
 // formatVerifiedClauses selects the rows for verification. It shares no code with selectRange, whose reads it checks.
 func (r *Reader) formatVerifiedClauses(tuples Range) string {
 	return fmt.Sprintf("FROM ONLY %s AS stored WHERE ctid >= '(%d,%d)' AND ctid < '(%d,%d)'", r.table.Name.SQL(),
-		tuples.Start/TupleIDsPerPage, tuples.Start%TupleIDsPerPage, tuples.End/TupleIDsPerPage, tuples.End%TupleIDsPerPage)
+		tuples.Start/TupleIDsPerPage, tuples.Start%TupleIDsPerPage, tuples.End/TupleIDsPerPage, tuples.End%TupleIDsPerPage) +
+		r.FormatPageCondition(tuples)
 }
 
 // ReadLocations streams the rows whose ctid has one of the texts ctids.
@@ -257,7 +258,7 @@ func (r *Reader) CopyRange(ctx context.Context, tuples Range, format CopyFormat,
 
 // selectRange returns the query for tuples, and records it as the last read.
 func (r *Reader) selectRange(tuples Range) string {
-	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE %s", r.table.Name.SQL(), tuples.formatCondition())
+	clauses := fmt.Sprintf("FROM ONLY %s AS stored WHERE %s", r.table.Name.SQL(), tuples.formatCondition()+r.FormatPageCondition(tuples))
 	*r.last = selection{clauses: clauses}
 	columnList, resultTypes := r.formatColumns()
 	query := "SELECT " + columnList + " " + clauses + r.formatEncodingCondition()

@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
@@ -226,7 +227,7 @@ func (d *Donor) describeTables(ctx context.Context) ([]sourceTable, error) {
 }
 
 func readVersions(ctx context.Context, querier postgres.Querier, quotedNames []string) ([]string, error) {
-	rows, _ := querier.Query(ctx, versionsQuery, quotedNames)
+	rows, _ := querier.Query(ctx, versionsQuery, dialect.Adapter, quotedNames)
 	versions, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, fmt.Errorf("read table versions: %w", err)

@@ -41,15 +41,23 @@ const (
 	// mergeChunksSQL joins the adjacent ranges of table $1.
 	mergeChunksSQL = `
 		WITH removed AS (DELETE FROM lagproof.copy_chunk WHERE table_oid = $1 AND chunk_index >= 0 RETURNING *),
+		ordered AS (
+			SELECT chunk_index, end_tuple,
+				chunk_index > max(end_tuple) OVER (ORDER BY chunk_index ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS follows_gap
+			FROM removed WHERE chunk_index < end_tuple),
+		joined AS (
+			SELECT range_index, min(chunk_index) AS start_tuple, max(end_tuple) AS end_tuple
+			FROM (SELECT *, count(*) FILTER (WHERE follows_gap) OVER (ORDER BY chunk_index) AS range_index FROM ordered) AS numbered
+			GROUP BY range_index),
 		merged AS (
-			SELECT range_agg(int8range(chunk_index, end_tuple)) AS ranges, sum(row_count) AS row_count, min(table_end) AS table_end,
+			SELECT sum(row_count) AS row_count, min(table_end) AS table_end,
 				min(source_snapshot) AS source_snapshot, min(table_signature) AS table_signature, min(source_file) AS source_file
 			FROM removed)
 		INSERT INTO lagproof.copy_chunk (
 			table_oid, chunk_index, end_tuple, row_count, table_end, source_snapshot, table_signature, source_file)
-		SELECT $1, lower(tuples), upper(tuples), CASE lower(tuples) WHEN lower(ranges) THEN row_count ELSE 0 END,
+		SELECT $1, start_tuple, end_tuple, CASE range_index WHEN 0 THEN row_count ELSE 0 END,
 			table_end, source_snapshot, table_signature, source_file
-		FROM merged, unnest(ranges) AS tuples`
+		FROM merged, joined`
 )
 
 // minResumedBytes of a table without a key take less time to load again than a resync does.

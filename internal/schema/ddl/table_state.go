@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -42,7 +43,7 @@ func (s TableState) IsInstalled(pendingOIDs []uint32) bool {
 
 // LoadTableStates returns the state of each migrated table, in name order. It needs no installed object.
 func LoadTableStates(ctx context.Context, querier postgres.Querier, exclusions []string) ([]TableState, error) {
-	rows, _ := querier.Query(ctx, catalog.WithUserTables(tableStatesSQL)+"ORDER BY nspname, relname")
+	rows, _ := querier.Query(ctx, catalog.WithUserTables(tableStatesSQL)+"ORDER BY nspname, relname", dialect.Adapter)
 	states, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (state TableState, err error) {
 		var requiredIdentityClause *string
 		err = row.Scan(&state.OID, &state.Name.Schema, &state.Name.Table, &state.HasFence, &state.NeedsPublication,

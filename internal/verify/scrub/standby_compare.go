@@ -170,6 +170,9 @@ func (c *pageComparer) readVersions(
 		FROM ONLY %s AS stored WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'`, table.Name.SQL(), pages.Start, pages.End)
 	versions := versionSet{}
 	err := snapshot.Read(ctx, conn, table, func(reader *snapshot.Reader) (err error) {
+		query += reader.FormatPageCondition(snapshot.Range{
+			Start: snapshot.TupleID(pages.Start) * snapshot.TupleIDsPerPage, End: snapshot.TupleID(pages.End) * snapshot.TupleIDsPerPage,
+		})
 		if current := reader.GetTable(); conn == c.standby && current.HasUserCode {
 			query, err = c.delegateToOwner(ctx, current, query)
 		} else {
