@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
@@ -122,7 +123,7 @@ func DropSlot(ctx context.Context, querier postgres.Querier, name string) error 
 func DisconnectReader(ctx context.Context, querier postgres.Querier, name string) error {
 	_, err := querier.Exec(
 		ctx, "SELECT pg_terminate_backend(active_pid, 2000) FROM pg_replication_slots WHERE slot_name = $1 AND active",
-		name,
+		dialect.Adapter, name,
 	)
 	if err != nil {
 		return fmt.Errorf("disconnect the reader of slot %s: %w", name, err)

@@ -6,9 +6,10 @@ import (
 	"hash/crc32"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 )
 
-// The layout of WAL pages and records, which PostgreSQL 15 to 18 share.
+// The layout of WAL pages and records, which every supported version shares.
 const (
 	shortPageHeaderSize = 24
 	longPageHeaderSize  = 40
@@ -27,7 +28,6 @@ const (
 	blockHasImage      = 0x10
 	blockIsSameFile    = 0x80
 	imageHasHole       = 0x01
-	imageIsCompressed  = 0x1C
 
 	managerXLog = 0
 	xlogSwitch  = 0x40
@@ -73,6 +73,7 @@ func (d *decoder) readUint64() uint64 { return binary.LittleEndian.Uint64(d.read
 // assembler joins the pages of the WAL into records. It starts at a page boundary.
 type assembler struct {
 	pageSize, segmentSize change.LSN
+	version               dialect.Version
 	visit                 func(record) error
 	// page holds the received part of the page at pageLSN.
 	page    []byte
@@ -139,7 +140,7 @@ func (a *assembler) parsePage() error {
 }
 
 func (a *assembler) finishRecord() error {
-	parsed, err := parseRecord(a.partialLSN, a.partial)
+	parsed, err := parseRecord(a.version, a.partialLSN, a.partial)
 	if err != nil {
 		return err
 	}
@@ -152,7 +153,7 @@ func (a *assembler) finishRecord() error {
 
 func alignOffset(offset, alignment int) int { return (offset + alignment - 1) / alignment * alignment }
 
-func parseRecord(lsn change.LSN, data []byte) (record, error) {
+func parseRecord(version dialect.Version, lsn change.LSN, data []byte) (record, error) {
 	checksum := crc32.Update(crc32.Checksum(data[recordHeaderSize:], castagnoliTable), castagnoliTable,
 		data[:recordChecksumOffset])
 	if checksum != binary.LittleEndian.Uint32(data[recordChecksumOffset:]) {
@@ -172,7 +173,7 @@ func parseRecord(lsn change.LSN, data []byte) (record, error) {
 		case blockIDTopLevelXID:
 			headers.readUint32()
 		default:
-			imageLength, dataLength := parsed.readBlockHeader(&headers)
+			imageLength, dataLength := parsed.readBlockHeader(version, &headers)
 			if blockDataLength += imageLength + dataLength; blockID == 0 {
 				parsed.firstBlock, firstDataStart, firstDataEnd = parsed.lastBlock, imageLength, imageLength+dataLength
 			}
@@ -186,12 +187,12 @@ func parseRecord(lsn change.LSN, data []byte) (record, error) {
 }
 
 // readBlockHeader returns the lengths of the image and the data of a block.
-func (r *record) readBlockHeader(headers *decoder) (imageLength, dataLength int) {
+func (r *record) readBlockHeader(version dialect.Version, headers *decoder) (imageLength, dataLength int) {
 	flags, dataLength := headers.readUint8(), int(headers.readUint16())
 	if flags&blockHasImage != 0 {
 		imageLength = int(headers.readUint16())
 		headers.readUint16() // hole offset
-		if imageFlags := headers.readUint8(); imageFlags&imageHasHole != 0 && imageFlags&imageIsCompressed != 0 {
+		if imageFlags := headers.readUint8(); imageFlags&imageHasHole != 0 && imageFlags&version.GetImageCompressionFlags() != 0 {
 			headers.readUint16() // hole length
 		}
 	}

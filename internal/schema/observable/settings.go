@@ -52,6 +52,8 @@ var (
 		"default_toast_compression", "dynamic_library_path",
 		"extension_control_path", "gin_pending_list_limit", "recovery_init_sync_method", "restart_after_crash",
 		"synchronize_seqscans", "temp_tablespaces",
+		// Profile.Locale and the check of the encodings cover these, which are preset options from version 14 on.
+		"lc_collate", "lc_ctype", "server_encoding",
 		// These describe the session itself.
 		"client_encoding", "transaction_deferrable", "transaction_isolation", "transaction_read_only",
 	}
