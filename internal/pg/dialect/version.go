@@ -43,8 +43,10 @@ func (v Version) HasSessionTimeouts() bool { return v >= 14 }
 func (v Version) CanScanTupleRanges() bool { return v >= 14 }
 
 // GetImageCompressionFlags returns the bits of a WAL record's bimg_info that mark a compressed page image.
-func (v Version) GetImageCompressionFlags() uint8 {
-	if v < 15 {
+// pageMagic is the xlp_magic of the record's page, which grows with the version.
+func GetImageCompressionFlags(pageMagic uint16) uint8 {
+	const pageMagicOf15 = 0xD110
+	if pageMagic < pageMagicOf15 {
 		return 0x02
 	}
 	return 0x1C

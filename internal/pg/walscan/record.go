@@ -73,7 +73,6 @@ func (d *decoder) readUint64() uint64 { return binary.LittleEndian.Uint64(d.read
 // assembler joins the pages of the WAL into records. It starts at a page boundary.
 type assembler struct {
 	pageSize, segmentSize change.LSN
-	version               dialect.Version
 	visit                 func(record) error
 	// page holds the received part of the page at pageLSN.
 	page    []byte
@@ -140,7 +139,7 @@ func (a *assembler) parsePage() error {
 }
 
 func (a *assembler) finishRecord() error {
-	parsed, err := parseRecord(a.version, a.partialLSN, a.partial)
+	parsed, err := parseRecord(dialect.GetImageCompressionFlags(binary.LittleEndian.Uint16(a.page)), a.partialLSN, a.partial)
 	if err != nil {
 		return err
 	}
@@ -153,7 +152,7 @@ func (a *assembler) finishRecord() error {
 
 func alignOffset(offset, alignment int) int { return (offset + alignment - 1) / alignment * alignment }
 
-func parseRecord(version dialect.Version, lsn change.LSN, data []byte) (record, error) {
+func parseRecord(compressionFlags uint8, lsn change.LSN, data []byte) (record, error) {
 	checksum := crc32.Update(crc32.Checksum(data[recordHeaderSize:], castagnoliTable), castagnoliTable,
 		data[:recordChecksumOffset])
 	if checksum != binary.LittleEndian.Uint32(data[recordChecksumOffset:]) {
@@ -173,7 +172,7 @@ func parseRecord(version dialect.Version, lsn change.LSN, data []byte) (record, 
 		case blockIDTopLevelXID:
 			headers.readUint32()
 		default:
-			imageLength, dataLength := parsed.readBlockHeader(version, &headers)
+			imageLength, dataLength := parsed.readBlockHeader(compressionFlags, &headers)
 			if blockDataLength += imageLength + dataLength; blockID == 0 {
 				parsed.firstBlock, firstDataStart, firstDataEnd = parsed.lastBlock, imageLength, imageLength+dataLength
 			}
@@ -187,12 +186,12 @@ func parseRecord(version dialect.Version, lsn change.LSN, data []byte) (record, 
 }
 
 // readBlockHeader returns the lengths of the image and the data of a block.
-func (r *record) readBlockHeader(version dialect.Version, headers *decoder) (imageLength, dataLength int) {
+func (r *record) readBlockHeader(compressionFlags uint8, headers *decoder) (imageLength, dataLength int) {
 	flags, dataLength := headers.readUint8(), int(headers.readUint16())
 	if flags&blockHasImage != 0 {
 		imageLength = int(headers.readUint16())
 		headers.readUint16() // hole offset
-		if imageFlags := headers.readUint8(); imageFlags&imageHasHole != 0 && imageFlags&version.GetImageCompressionFlags() != 0 {
+		if imageFlags := headers.readUint8(); imageFlags&imageHasHole != 0 && imageFlags&compressionFlags != 0 {
 			headers.readUint16() // hole length
 		}
 	}

@@ -46,7 +46,7 @@ var writeStatements = []string{
 }
 
 func TestScanReturnsTheCommittedWritesAndTheirKeys(t *testing.T) {
-	for _, version := range []int{15, 18} {
+	for _, version := range []int{13, 14, 15, 18} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			t.Parallel()
 			database := pgtest.Start(t, pgtest.WithVersion(version),
