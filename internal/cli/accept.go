@@ -60,7 +60,9 @@ func (o *acceptOptions) run(command *cobra.Command, session *session, names []st
 		isCurrent := name != "" && slices.ContainsFunc(cluster.Conditions, func(condition readiness.Condition) bool {
 			return condition.Name == name
 		})
-		if !state.IsAccepted(name) && !isCurrent {
+		// Any slot can be left behind, also one that could move.
+		isSlot := strings.HasPrefix(name, readiness.FormatName(readiness.KindSlot, ""))
+		if !state.IsAccepted(name) && !isCurrent && !isSlot {
 			return exitErrorf(exitUsage, "no condition is called %q; lagproof accept lists the names", name)
 		}
 	}

@@ -89,8 +89,12 @@ func (o *cutoverOptions) switchPrimary(command *cobra.Command, operator *cutover
 		return err
 	}
 	warnOfSkippedGateways(command, outcome)
+	if outcome.MovedSlots, err = operator.WaitForMovedSlots(command.Context(), outcome); err != nil {
+		printProgressf(command, "warning: other consumers' slots may not be ready, so repeat the command before you move one: %v", err)
+	}
 	return o.printResult(command, outcome, func(output io.Writer) {
 		fmt.Fprintf(output, "Site %s is the primary at epoch %d.\n", outcome.PrimarySite, outcome.Epoch)
+		printMovedSlots(output, outcome)
 		if pause := outcome.GetPause(); pause > 0 {
 			fmt.Fprintf(output, "Writes were paused for %s. To roll back: lagproof cutover --to %s\n",
 				pause.Round(time.Millisecond), outcome.SourceSite)

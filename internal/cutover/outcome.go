@@ -25,6 +25,8 @@ type Outcome struct {
 	StepMilliseconds map[protocol.Action]int64 `json:"step_milliseconds,omitempty"`
 	// Timings has the duration of each action and of its parts, across the shards; docs/cutover.md lists them.
 	Timings map[string]Timing `json:"timings,omitempty"`
+	// MovedSlots is set by the command, from Operator.WaitForMovedSlots.
+	MovedSlots []MovedSlot `json:"moved_slots,omitempty"`
 	// SkippedGateways were unreachable, so the fence may have refused writes of their clients.
 	SkippedGateways []string `json:"skipped_gateways,omitempty"`
 }

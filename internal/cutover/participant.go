@@ -37,6 +37,7 @@ type Participant struct {
 	*Resolver
 	logClient *changelog.Client
 	inspector *inspector
+	slotMover *slotMover
 	status    host.Watched[Status]
 	// warmUpMutex keeps two calls of warmSessions from each holding a part of the pool.
 	warmUpMutex sync.Mutex
@@ -61,7 +62,7 @@ func NewParticipant(environment *host.Environment, logClient *changelog.Client) 
 	if err != nil {
 		return nil, err
 	}
-	participant := &Participant{Resolver: resolver, logClient: logClient, inspector: inspector}
+	participant := &Participant{Resolver: resolver, logClient: logClient, inspector: inspector, slotMover: newSlotMover(resolver)}
 	checkEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (Status, error) {
 		inspector.inspectCopy(ctx, true)
 		participant.refreshStatus(ctx)
@@ -100,6 +101,7 @@ func (p *Participant) Run(ctx context.Context) error {
 	group.Go(func() { p.repeatUnlessStopped(ctx, "stop the sequences", p.keepSequencesStopped) })
 	group.Go(func() { p.repeatUnlessStopped(ctx, "sample the primary's sequences", p.sampleSequences) })
 	group.Go(func() { p.repeatUnlessStopped(ctx, "refresh the fence's shortcut", p.refreshShortcut) })
+	group.Go(func() { p.repeatUnlessStopped(ctx, "settle the consumers' slots", p.slotMover.settleAndWait) })
 	return p.Resolver.Run(ctx)
 }
 
@@ -164,6 +166,9 @@ func (p *Participant) warmSessions(ctx context.Context) error {
 // hasher's on the source.
 func (p *Participant) createSlot(ctx context.Context, request attemptRequest) error {
 	if p.environment.Node.Site == request.TargetSite {
+		if err := p.slotMover.prepareTarget(ctx, request.Attempt); err != nil {
+			return err
+		}
 		return p.logClient.PrepareSlot(ctx)
 	}
 	_, err := hasher.PrepareSlotEndpoint.Call(ctx, p.environment.Client, p.environment.Node, hasher.PrepareSlotRequest{
@@ -191,6 +196,7 @@ func (p *Participant) closeSource(ctx context.Context, request attemptRequest) (
 		return response, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.slotMover.requireUnchangedExport(ctx) })
 	group.Go(func() error {
 		return measureDuration(&response.LogDuration, func() (err error) {
 			response.FinalPosition, err = p.logClient.WaitForMarker(ctx, fence.GetFinalMarkerToken(request.Attempt))

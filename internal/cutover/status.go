@@ -49,6 +49,7 @@ type Status struct {
 	Conditions []readiness.Condition `json:"conditions,omitempty"`
 	// Omissions is the data of a primary that no verdict covers.
 	Omissions []observable.Omission `json:"omissions,omitempty"`
+	Warnings  []string              `json:"warnings,omitempty"`
 }
 
 // ListConditions implements readiness.Source.
@@ -111,7 +112,7 @@ func (p *Participant) GetStatus() Status {
 	latest, _ := p.observation.Get()
 	inspected := p.inspector.getInspection()
 	status.Fence, status.Server, status.Conditions = latest.Fence, inspected.server, inspected.conditions
-	status.Omissions = inspected.omissions
+	status.Omissions, status.Warnings = inspected.omissions, p.slotMover.listEndedSlots()
 	return status
 }
 

@@ -27,6 +27,7 @@ func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 		INSERT INTO outbox VALUES (1, pg_current_xact_id());
 		CREATE MATERIALIZED VIEW refreshed AS SELECT count(*) FROM outbox;
 		SELECT pg_create_logical_replication_slot('consumer', 'pgoutput');`})
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT pg_create_physical_replication_slot('consumer')")
 	names := []string{
 		"setting:TimeZone", "xid8:public.outbox.writer", "slot:consumer", "materialized_view:public.outdated",
 	}

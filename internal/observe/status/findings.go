@@ -236,6 +236,7 @@ func (s *summarizer) checkNode(node Node) {
 			s.warnings.add(node.Shard, node.Site, agent.Repair.LastError)
 		}
 		s.warnings.add(node.Shard, node.Site, agent.Schema.Warnings...)
+		s.warnings.add(node.Shard, node.Site, agent.Cutover.Warnings...)
 		s.warnings.add(node.Shard, node.Site, agent.Server.ListWarnings()...)
 	}
 }

@@ -58,6 +58,7 @@ func ExpandSQL(text string) string {
 		"{{later_keywords}}", laterKeywords,
 		"{{unquote_keywords}}", unquoteKeywordsArguments,
 		"{{publication_pattern}}", PublicationPattern,
+		"{{publish_option}}", publishOptionSQL,
 		"{{load_publication}}", LoadPublicationName,
 		"{{safe_sqlstate_pattern}}", postgres.SafeSQLStatePattern,
 		"{{table_functions}}", formatUserFunctionsQuery("SELECT oid FROM selected_table"),
@@ -67,3 +68,7 @@ func ExpandSQL(text string) string {
 		"{{can_read_as_owner}}", canActAsOwnerSQL,
 	).Replace(text))
 }
+
+// publishOptionSQL is the option "publish" of a row of pg_publication.
+const publishOptionSQL = `concat_ws(', ', CASE WHEN pubinsert THEN 'insert' END, CASE WHEN pubupdate THEN 'update' END,
+	CASE WHEN pubdelete THEN 'delete' END, CASE WHEN pubtruncate THEN 'truncate' END)`

@@ -16,6 +16,11 @@ var SlotSessionSQL = strings.Replace(decodingWorkaroundSQL, "true", "false", 1)
 // FormatSlotCreation returns a query that creates a slot and returns its location. moreArguments is empty or starts
 // with a comma.
 func FormatSlotCreation(nameSQL, moreArguments string) string {
-	return `SELECT (pg_create_logical_replication_slot(` + nameSQL + `, 'pgoutput'` + moreArguments +
+	return FormatPluginSlotCreation(nameSQL, "'pgoutput'", moreArguments)
+}
+
+// FormatPluginSlotCreation is FormatSlotCreation for any output plugin.
+func FormatPluginSlotCreation(nameSQL, pluginSQL, moreArguments string) string {
+	return `SELECT (pg_create_logical_replication_slot(` + nameSQL + `, ` + pluginSQL + moreArguments +
 		`)).lsn - '0/0' FROM (` + decodingWorkaroundSQL + `) AS workaround`
 }

@@ -46,6 +46,9 @@ var TableGuardsSQL string
 //go:embed transition.sql
 var transitionSQL string
 
+//go:embed consumer_slots.sql
+var consumerSlotsSQL string
+
 //go:embed sequences.sql
 var sequencesSQL string
 
@@ -64,7 +67,7 @@ func BuildInstallSQL(options Options) string {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
 	return installSQL + writeReportSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL + shortcutSQL +
-		catalog.ExpandSQL(sequencesSQL+sequenceStopperSQL+encodingSQL) + fmt.Sprintf(`
+		catalog.ExpandSQL(sequencesSQL+sequenceStopperSQL+encodingSQL+consumerSlotsSQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
     IF FOUND THEN

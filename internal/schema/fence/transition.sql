@@ -14,6 +14,7 @@ BEGIN
         PERFORM lagproof.require_no_shortcut();
     END IF;
     IF updated.mode = previous_mode THEN
+        PERFORM lagproof.mark_consumer_slots(updated) WHERE updated.phase = 'ready';
         RETURN;
     END IF;
 
@@ -25,6 +26,7 @@ BEGIN
         ALTER SEQUENCE lagproof.accepted_epoch RESTART;
     END IF;
     PERFORM setval('lagproof.accepted_epoch', 0);
+    PERFORM lagproof.mark_consumer_slots(updated) WHERE updated.mode <> 'open';
     PERFORM lagproof.define_fence_mode(updated.mode) WHERE updated.mode <> 'closed';
 
     IF updated.mode = 'open' THEN

@@ -36,11 +36,10 @@ func ListPrimaryConditions(primary Profile) (conditions []readiness.Condition) {
 			"change it to text if a reader needs the exact bytes"))
 	}
 	for _, slot := range primary.ConsumerSlots {
-		conditions = append(conditions, newCondition(readiness.KindSlot, slot,
-			"logical replication slot "+slot+
-				" does not move, and after a cutover it receives only lagproof's merged changes, "+
-				"not the application's transactions",
-			"give its consumer a slot on the target and drop this one"))
+		if slot.Problem != "" {
+			conditions = append(conditions, newCondition(readiness.KindSlot, slot.Name,
+				"logical replication slot "+slot.Name+" cannot move to the next primary, because "+slot.Problem, "drop it or wait"))
+		}
 	}
 	return conditions
 }
@@ -53,6 +52,13 @@ func Compare(primary, replica Profile) []readiness.Condition {
 		conditions = append(conditions, newCondition(readiness.KindLargeObject, "on_replica",
 			"this copy holds large objects that the primary lacks, because no fence can refuse them",
 			"move their content to the primary and unlink them here"))
+	}
+	for _, slot := range primary.ConsumerSlots {
+		if slices.Contains(replica.TakenSlotNames, slot.Name) {
+			conditions = append(conditions, newCondition(readiness.KindSlot, slot.Name,
+				"logical replication slot "+slot.Name+" cannot move to this copy, whose server has a slot of that name",
+				"drop that slot once its consumer has read it to the end"))
+		}
 	}
 	for index := range conditions {
 		conditions[index].IsTargetOnly = true

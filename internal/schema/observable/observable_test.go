@@ -121,14 +121,16 @@ func TestObjectsThatDoNotMoveAreNamed(t *testing.T) {
 		CREATE TABLE excluded (direct xid8)`)
 	source.execute(
 		"SELECT pg_create_logical_replication_slot(name, 'pgoutput') FROM " +
-			"unnest('{consumer,lagproof_own}'::text[]) AS name",
+			"unnest('{consumer,pg_1_sync_2_3,lagproof_own}'::text[]) AS name",
 	)
 	require.Equal(t, []string{
 		"xid8:public.outbox.direct", "xid8:public.outbox.horizon",
 		"xid8:public.outbox.legacy", "xid8:public.outbox.nested",
-		"xml:public.outbox.bodies", "slot:consumer",
+		"xml:public.outbox.bodies", "slot:pg_1_sync_2_3",
 	}, listNames(observable.ListPrimaryConditions(source.readProfile())))
 	require.Empty(t, observable.ListPrimaryConditions(target.readProfile()), "the slot belongs to another database")
+	require.Contains(t, listDifferences(source, target), "slot:consumer", "its name is taken on the target's server")
+	source.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
 
 	for _, database := range []testCopy{source, target} {
 		database.execute(`CREATE TABLE item (id int); CREATE MATERIALIZED VIEW "Item ids" AS TABLE item; CREATE UNIQUE INDEX ON "Item ids" (id);

@@ -19,7 +19,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/consumer"
 )
 
 var (
@@ -50,9 +50,10 @@ type Profile struct {
 	// TransactionIDColumns are the qualified names of the columns that store transaction IDs.
 	TransactionIDColumns []string `json:"transaction_id_columns"`
 	// XMLColumns are the qualified names of the columns that store xml.
-	XMLColumns []string `json:"xml_columns"`
-	// ConsumerSlots are the logical replication slots of the database that are not lagproof's.
-	ConsumerSlots []string `json:"consumer_slots"`
+	XMLColumns    []string        `json:"xml_columns"`
+	ConsumerSlots []consumer.Slot `json:"consumer_slots"`
+	// TakenSlotNames are those that a cutover to this copy cannot give to a consumer's slot.
+	TakenSlotNames []string `json:"taken_slot_names,omitempty"`
 	// Views are the populated materialized views, by qualified name.
 	Views map[string]View `json:"views"`
 	// HasLargeObjects is false if large objects are excluded.
@@ -151,6 +152,9 @@ func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName stri
 		return Profile{}, err
 	}
 	profile.HasLargeObjects = slices.Contains(profile.Omissions, Omission{Kind: OmissionLargeObjects})
+	if profile.TakenSlotNames, err = consumer.ListTakenNames(ctx, r.querier); err != nil {
+		return Profile{}, err
+	}
 	if r.AppliesHBARules {
 		if profile.LoginProblem, err = readLoginProblem(ctx, r.querier); err != nil {
 			return Profile{}, err
@@ -170,11 +174,8 @@ func (r *Reader) readUnversionedParts(ctx context.Context) (profile Profile, err
 	if profile.Settings, err = r.readSettings(ctx); err != nil {
 		return Profile{}, fmt.Errorf("read the settings: %w", err)
 	}
-	err = r.querier.QueryRow(ctx, `
-		SELECT ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE database = current_database() AND NOT starts_with(slot_name, $1) ORDER BY 1)`,
-		control.SlotPrefix).Scan(&profile.ConsumerSlots)
-	if err != nil {
-		return Profile{}, fmt.Errorf("list the replication slots: %w", err)
+	if profile.ConsumerSlots, err = consumer.ListSlots(ctx, r.querier); err != nil {
+		return Profile{}, err
 	}
 	if profile.Views, err = r.listViews(ctx); err != nil {
 		return Profile{}, fmt.Errorf("list the materialized views: %w", err)

@@ -50,13 +50,14 @@ SELECT 'warning', '', 'the database''s CONNECTION LIMIT', 'is not copied, becaus
     'Set it on each target, or accept the difference before cutover.'
 FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0
 UNION ALL
-SELECT 'warning', '', format('publication %I', pubname), 'is not copied', 'Create it and its consumers'' slots on the new primary.'
+SELECT 'warning', '', format('publication %I', pubname), 'has no slot, so a cutover does not move it', 'Create it on the new primary.'
 FROM pg_publication WHERE pubname !~ '{{publication_pattern}}'
+  AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND NOT temporary AND slot_name !~ '^lagproof_')
 UNION ALL
 SELECT CASE WHEN NOT $1 AND EXISTS (SELECT FROM pg_replication_slots WHERE plugin = 'pgoutput' AND database = current_database())
         THEN 'error' ELSE 'warning' END, '', format('publication %I', pubname),
     'is FOR ALL TABLES, so it also publishes the tables of schema lagproof; a PostgreSQL subscriber stops on a table that it lacks',
-    'Switch its consumers to a publication FOR TABLES IN SCHEMA and drop it, or set schema.allow_all_tables_publications if they ignore unknown tables.'
+    format('Run lagproof publication replace %I, or set schema.allow_all_tables_publications if its consumers ignore unknown tables.', pubname)
 FROM pg_publication WHERE puballtables
 UNION ALL
 SELECT 'error', '', format('event trigger %I', evtname), 'would fire again on every replica', format('Run ALTER EVENT TRIGGER %I ENABLE.', evtname)
