@@ -208,6 +208,9 @@ func (f *follower) locateStore(
 	}
 
 	leader := first.Response
+	if err := f.findGapFill(ctx, first.Node, leader); err != nil {
+		return config.Node{}, err
+	}
 	var delayCause error // why a store may still provide the change
 	for _, result := range protocol.DescribeEndpoint.CallAll(ctx, f.env.Client, stores, protocol.DescribeRequest{}) {
 		// request.Through is set if the change is of an earlier epoch, which that epoch's site holds.
@@ -231,7 +234,7 @@ func (f *follower) locateStore(
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	case generation > f.after.Generation:
-		err = f.findNextGeneration(ctx, first.Node, leader)
+		err = newResyncError(leader, f.describeGenerationEnd())
 	case shouldWait && (delayCause != nil || generation < f.after.Generation):
 		err = errors.Join(fmt.Errorf("the leader lacks position %d", f.after.Position+1), delayCause)
 	case generation < f.after.Generation:

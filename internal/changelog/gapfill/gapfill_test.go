@@ -88,7 +88,7 @@ func (g *gap) setBase() {
 
 // readFill ends the gap, runs laterSQL, and returns the changes of the fill.
 func (g *gap) readFill(laterSQL string) (changes []change.Change, err error) {
-	slot, err := capture.CreateExportedSlot(g.t.Context(), g.request.Database, "next")
+	slot, err := capture.StartSlotExport(g.t.Context(), g.request.Database, "next")
 	require.NoError(g.t, err)
 	defer pgtest.Exec(g.t, g.dsn, "SELECT pg_drop_replication_slot('next')")
 	defer slot.Close()
@@ -161,6 +161,11 @@ func TestFillHasTheNetEffectOfRandomTransactions(t *testing.T) {
 					execute(writer, "VACUUM item, event")
 				}
 			}
+			// The slot waits for this transaction while the scan follows the WAL.
+			execute(early, "BEGIN; INSERT INTO event VALUES (0, 'last')")
+			go func() {
+				_, _ = early.Exec(t.Context(), "SELECT pg_sleep(0.6); INSERT INTO event SELECT generate_series(3001, 3300); COMMIT")
+			}()
 			changes, err := g.readFill("INSERT INTO event VALUES (0, 'after the gap')")
 			require.NoError(t, err)
 			require.Equal(t, change.MarkerGapFill, changes[0].Marker.Kind)

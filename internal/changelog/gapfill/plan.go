@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -22,7 +23,11 @@ import (
 	"lagproof.dev/lagproof/internal/pg/walscan"
 )
 
-const component = "gap fill"
+const (
+	component = "gap fill"
+	// scanInterval is the delay between the reads of the WAL while the slot waits for transactions.
+	scanInterval = 250 * time.Millisecond
+)
 
 // Request describes a gap.
 type Request struct {
@@ -55,7 +60,7 @@ type gapWrites struct {
 	markers, classes walscan.NetWrites
 }
 
-// Plan reads the WAL of the gap. It fails unless that proves which rows have changed, and nothing else has.
+// Plan reads the WAL of the gap while the slot is being created. It fails unless that proves which rows have changed, and nothing else has.
 func Plan(ctx context.Context, request Request) (*Fill, error) {
 	connection, err := postgres.Connect(ctx, request.Database, component)
 	if err != nil {
@@ -101,24 +106,30 @@ func (f *Fill) scanWAL(ctx context.Context, connection *pgx.Conn, tables []catal
 	for _, table := range tables {
 		writes.byFileNode[table.FileNode] = &walscan.NetWrites{}
 	}
-	earlier, err := snapshot.ReadCurrent(ctx, connection)
-	if err != nil {
-		return nil, err
-	}
-	server, err := walscan.Open(ctx, f.request.Database)
-	if err != nil {
-		return nil, err
-	}
-	base, hasBase := f.request.Base.Cursor, false
-	f.Cursor = change.Cursor{CommitLSN: f.request.Slot.StartLSN, CommitMicroseconds: base.CommitMicroseconds}
+	slot, base, hasBase := f.request.Slot, f.request.Base.Cursor, false
+	var observed snapshot.Snapshot
 	var invisibleXIDs []change.XID
-	err = server.ScanNetWrites(ctx, f.request.WALStart, base.CommitLSN+1, f.Cursor.CommitLSN, writes.byFileNode, func(commit walscan.Commit) {
-		hasBase = hasBase || base == change.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
-		f.Cursor.CommitMicroseconds = commit.Time.UnixMicro()
-		if !earlier.IsVisible(change.XID(commit.XID)) {
-			invisibleXIDs = append(invisibleXIDs, change.XID(commit.XID))
-		}
-	})
+	err = walscan.NetScan{
+		Database: f.request.Database, WALStart: f.request.WALStart, Start: base.CommitLSN + 1, MinEnd: slot.MinStartLSN, Files: writes.byFileNode,
+		PollEnd: func() (end change.LSN, err error) {
+			select {
+			case <-slot.Done:
+				end, err = slot.StartLSN, slot.Err
+			case <-time.After(scanInterval):
+			}
+			if err == nil {
+				observed, err = snapshot.ReadCurrent(ctx, connection)
+			}
+			return end, err
+		},
+		Visit: func(commit walscan.Commit) {
+			f.Cursor.CommitMicroseconds = commit.Time.UnixMicro()
+			hasBase = hasBase || base == change.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: f.Cursor.CommitMicroseconds, XID: commit.XID}
+			if !observed.IsVisible(change.XID(commit.XID)) {
+				invisibleXIDs = append(invisibleXIDs, change.XID(commit.XID))
+			}
+		},
+	}.Run(ctx)
 	if err != nil {
 		return nil, err
 	} else if !hasBase {
@@ -126,6 +137,7 @@ func (f *Fill) scanWAL(ctx context.Context, connection *pgx.Conn, tables []catal
 	} else if writes.markers.IsNewFile || writes.classes.IsNewFile {
 		return nil, errors.New("the gap has rewritten lagproof.marker or pg_class")
 	}
+	f.Cursor.CommitLSN = slot.StartLSN
 	return writes, snapshot.WaitUntilVisible(ctx, connection, invisibleXIDs)
 }
 

@@ -29,7 +29,7 @@ var errSlotCreationBlocked = errors.New(
 
 // restartLog replaces the slot. On a primary it begins a generation; elsewhere it prepares for epoch_start.
 func (l *leader) restartLog(ctx context.Context, database databaseState, end segment.Point, cause error) error {
-	wasPrimary := database.row.State == control.StatePrimary
+	startTime, wasPrimary := time.Now(), database.row.State == control.StatePrimary
 	if wasPrimary {
 		end = l.includeFollowers(database, end)
 		if err := l.recoverPrimary(ctx, database, end); err != nil {
@@ -49,11 +49,19 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 	var fill *gapfill.Fill
 	var fillError error
 	if wasPrimary {
-		slot, err := l.createSlotAndConfirmStart(ctx)
-		if fillError = err; err == nil {
-			defer slot.Close()
-			blockage.Stop()
-			fill, fillError = l.planFill(ctx, database, end, slot)
+		slot, err := capture.StartSlotExport(ctx, l.env.GetDatabase(), l.slotName)
+		if err != nil {
+			return err
+		}
+		defer slot.Close()
+		var group errgroup.Group
+		group.Go(func() error {
+			defer func() { <-slot.Done; blockage.Stop() }()
+			return l.confirmStartAfterSlot(ctx, slot)
+		})
+		fill, fillError = l.planFill(ctx, database, end, slot)
+		if err := group.Wait(); err != nil {
+			return err
 		}
 	}
 	var next anchor
@@ -94,12 +102,14 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 	if err := l.lease.writeAnchor(ctx, next); err != nil {
 		return err
 	}
+	planDuration := time.Since(startTime)
 	if fill != nil {
 		fillError = l.appendFill(ctx, fill, start)
 	}
 	if fill != nil && fillError == nil {
 		l.env.Logger.Warn("starting a new log generation with the rows that changed in the gap",
-			"generation", next.Generation, "position", start.Position, "change_count", fill.ChangeCount, "cause", cause.Error())
+			"generation", next.Generation, "position", start.Position, "change_count", fill.ChangeCount, "cause", cause.Error(),
+			"slot_and_wal_duration", planDuration.String(), "read_duration", (time.Since(startTime) - planDuration).String())
 	} else if next.Generation > 1 {
 		l.env.Logger.Warn("starting a new log generation; every copy must resync",
 			"generation", next.Generation, "position", next.Position, "cause", cause.Error(), "fill_error", fillError)
@@ -107,22 +117,13 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 	return nil
 }
 
-// createSlotAndConfirmStart lets the writes of a primary that has just started wait for the slot, because open
-// transactions would delay it.
-func (l *leader) createSlotAndConfirmStart(ctx context.Context) (slot *capture.ExportedSlot, err error) {
-	created := make(chan struct{})
-	go func() {
-		defer close(created)
-		slot, err = capture.CreateExportedSlot(ctx, l.env.GetDatabase(), l.slotName)
-	}()
+// confirmStartAfterSlot lets the writes of a primary that has just started wait for slot, because open transactions would delay it.
+func (l *leader) confirmStartAfterSlot(ctx context.Context, slot *capture.ExportedSlot) error {
 	select {
-	case <-created:
+	case <-slot.Done:
 	case <-time.After(maxSlotCreationDelay):
 	}
-	// After an error the next pipeline confirms the start.
-	_ = l.confirmStart(ctx)
-	<-created
-	return slot, err
+	return l.confirmStart(ctx)
 }
 
 // planFill returns the transaction that leads from the end of the log to the start of slot.
@@ -135,8 +136,6 @@ func (l *leader) planFill(
 	} else if err := l.checkDivergence(base.Generation); err != nil {
 		return nil, err
 	}
-	startTime := time.Now()
-	defer func() { l.env.Logger.Info("read the WAL of the gap", "duration", time.Since(startTime).String()) }()
 	return gapfill.Plan(ctx, gapfill.Request{
 		Database: l.env.GetStageDatabase(stage.Capture), Exclusions: l.env.Config.Schema.Exclude,
 		Base: base, WALStart: database.anchor.WALStart, Slot: slot,

@@ -23,30 +23,26 @@ type Gap struct {
 // ScanGap reads the commits in [start, end), which follow horizon, as far as the server has their WAL. It passes to visit each
 // of them, and the earlier commits on the way from their first writes. The result is valid after an error too.
 func (s *Server) ScanGap(ctx context.Context, horizon Horizon, start, end change.LSN, visit func(Commit)) (*Gap, error) {
-	return s.scanGap(ctx, horizon, start, end, nil, visit)
+	collector := newCommitCollector(s, start, visit)
+	return collector.gap, collector.scanGap(ctx, horizon, func() (change.LSN, bool, error) { return end, true, nil })
 }
 
-func (s *Server) scanGap(
-	ctx context.Context, horizon Horizon, start, end change.LSN, netWrites map[uint32]*NetWrites, visit func(Commit),
-) (*Gap, error) {
-	gap := &Gap{Writes: TableWrites{}}
-	scanStart := min(horizon.WALStart, start)
-	oldestLSN, err := s.FindOldestSegment(ctx, scanStart)
+func (c *commitCollector) scanGap(ctx context.Context, horizon Horizon, findEnd endFinder) error {
+	scanStart := min(horizon.WALStart, c.gapStart)
+	oldestLSN, err := c.server.FindOldestSegment(ctx, scanStart)
 	if err != nil {
-		return gap, err
+		return err
 	}
 	scanStart = max(scanStart, oldestLSN)
-	collector := newCommitCollector(s, gap, start, visit)
-	collector.netWrites = netWrites
 	if scanStart <= horizon.InsertLSN {
-		collector.firstWholeXID, collector.lockedOIDs = horizon.NextXID, horizon.Open.LockedOIDs
+		c.firstWholeXID, c.lockedOIDs = horizon.NextXID, horizon.Open.LockedOIDs
 	}
 	if scanStart <= horizon.WALStart && horizon.OldestXID != 0 {
-		collector.firstWholeXID = horizon.OldestXID
+		c.firstWholeXID = horizon.OldestXID
 	}
-	err = collector.scan(ctx, scanStart, end)
-	gap.HasEveryCommit = err == nil && scanStart <= start
-	return gap, err
+	err = c.scan(ctx, scanStart, findEnd)
+	c.gap.HasEveryCommit = err == nil && scanStart <= c.gapStart
+	return err
 }
 
 // IsComplete reports whether the scan has read every write of every transaction of the gap.

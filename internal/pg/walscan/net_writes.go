@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
 // VersionKind says how a row version that a gap has left relates to the rows before the gap.
@@ -36,31 +37,78 @@ type NetWrites struct {
 	IsNewFile bool
 }
 
-// ScanNetWrites adds the transactions that committed in [start, end) to the elements of files, which is keyed by file node.
-// Unless walStart is 0, it precedes all their writes. visit is that of ScanGap. The result is ErrUnavailable if a write may be missing.
-func (s *Server) ScanNetWrites(
-	ctx context.Context, walStart, start, end change.LSN, files map[uint32]*NetWrites, visit func(Commit),
-) error {
-	for _, file := range files {
-		file.Versions, file.Removed.HasOtherEncoding = map[RowLocation]VersionKind{}, s.isUTF8 == 0
-	}
-	gap, err := s.scanGap(ctx, Horizon{WALStart: walStart, OldestXID: 1}, start, end, files, visit)
-	if err == nil && !gap.IsComplete() {
-		return fmt.Errorf("%w: the server has removed a write of the gap at %s, or it has over %d", ErrUnavailable, start, maxLocationCount)
-	}
-	return err
+// NetScan describes a gap whose end is not known yet.
+type NetScan struct {
+	Database postgres.Database
+	// The gap has the commits from Start on. Unless WALStart is 0, it precedes all their writes. The end is not before MinEnd.
+	WALStart, Start, MinEnd change.LSN
+	// PollEnd returns the end, or 0 if that has not become known within a short time.
+	PollEnd func() (change.LSN, error)
+	// Files is keyed by file node.
+	Files map[uint32]*NetWrites
+	// Visit is that of ScanGap.
+	Visit func(Commit)
 }
 
-// mergeCommittedWrites relies on the order of commits: a row version is replaced, and its location reused, only after its
-// writer has committed.
-func (c *commitCollector) mergeCommittedWrites() {
-	// The writes of subtransactions follow those of their parent.
-	slices.SortStableFunc(c.committedWrites, func(first, second openWrite) int { return cmp.Compare(first.lsn, second.lsn) })
-	for index := range c.committedWrites {
-		write := &c.committedWrites[index]
-		c.netWrites[write.fileNode].mergeWrite(write)
+// heldCommit can follow the end of the gap. Its writes end at an index of commitCollector.committedWrites.
+type heldCommit struct {
+	Commit
+	endIndex int
+}
+
+// Run adds the transactions of the gap to Files. The result is ErrUnavailable if a write may be missing.
+func (n NetScan) Run(ctx context.Context) error {
+	server, err := Open(ctx, n.Database)
+	if err != nil {
+		return err
 	}
-	c.committedWrites = c.committedWrites[:0]
+	for _, file := range n.Files {
+		file.Versions, file.Removed.HasOtherEncoding = map[RowLocation]VersionKind{}, server.isUTF8 == 0
+	}
+	collector, end := newCommitCollector(server, n.Start, nil), n.MinEnd
+	var held []heldCommit
+	mergeHeld := func() {
+		startIndex := 0
+		for ; len(held) > 0 && held[0].LSN < end; held = held[1:] {
+			n.mergeTransaction(collector.committedWrites[startIndex:held[0].endIndex])
+			n.Visit(held[0].Commit)
+			startIndex = held[0].endIndex
+		}
+		collector.committedWrites = collector.committedWrites[:0]
+	}
+	collector.netWrites, collector.visit = n.Files, func(commit Commit) {
+		if held = append(held, heldCommit{commit, len(collector.committedWrites)}); len(held) == 1 && commit.LSN < end {
+			mergeHeld()
+		}
+	}
+	err = collector.scanGap(ctx, Horizon{WALStart: n.WALStart, OldestXID: 1}, func() (change.LSN, bool, error) {
+		final, err := n.PollEnd()
+		if err == nil {
+			collector.server, err = Open(ctx, n.Database)
+		}
+		if err != nil || final != 0 {
+			end = final
+			return final, true, err
+		}
+		return collector.server.GetEnd(), false, nil
+	})
+	if err != nil {
+		return err
+	} else if !collector.gap.IsComplete() {
+		return fmt.Errorf("%w: the server has removed a write of the gap at %s, or it has over %d", ErrUnavailable, n.Start, maxLocationCount)
+	}
+	mergeHeld()
+	return nil
+}
+
+// mergeTransaction relies on the order of commits: a row version is replaced, and its location reused, only after its
+// writer has committed.
+func (n NetScan) mergeTransaction(writes []openWrite) {
+	// The writes of subtransactions follow those of their parent.
+	slices.SortFunc(writes, func(first, second openWrite) int { return cmp.Compare(first.lsn, second.lsn) })
+	for index := range writes {
+		n.Files[writes[index].fileNode].mergeWrite(&writes[index])
+	}
 }
 
 func (n *NetWrites) mergeWrite(write *openWrite) {

@@ -95,7 +95,7 @@ type commitCollector struct {
 	visit    func(Commit)
 	// netWrites, unless it is nil, selects the files to follow, and receives their writes instead of gap.
 	netWrites map[uint32]*NetWrites
-	// committedWrites has those of the current commit.
+	// committedWrites has the writes for netWrites that have not been merged.
 	committedWrites []openWrite
 	// The scan has every write of the transactions from firstWholeXID on, unless lacksWrites.
 	firstWholeXID uint64
@@ -110,20 +110,31 @@ type commitCollector struct {
 	oldKeyBytes, locationCount int
 }
 
-func newCommitCollector(server *Server, gap *Gap, gapStart change.LSN, visit func(Commit)) *commitCollector {
+func newCommitCollector(server *Server, gapStart change.LSN, visit func(Commit)) *commitCollector {
 	return &commitCollector{
-		server: server, gap: gap, gapStart: gapStart, visit: visit,
+		server: server, gap: &Gap{Writes: TableWrites{}}, gapStart: gapStart, visit: visit,
 		firstWholeXID: math.MaxUint64, openWrites: map[uint32][]openWrite{},
 	}
 }
 
-func (c *commitCollector) scan(ctx context.Context, start, end change.LSN) error {
+// endFinder returns how far a scan can read now, and whether it ends there.
+type endFinder func() (end change.LSN, isFinal bool, err error)
+
+func (c *commitCollector) scan(ctx context.Context, start change.LSN, findEnd endFinder) error {
 	pages := &assembler{pageSize: change.LSN(c.server.pageSize), segmentSize: c.server.GetSegmentSize(), visit: c.addRecord}
-	pages.pageLSN = start - start%pages.pageSize
-	if err := c.server.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
-		return err
+	for pages.pageLSN = start - start%pages.pageSize; ; {
+		end, isFinal, err := findEnd()
+		if err != nil {
+			return err
+		} else if !isFinal {
+			end -= end % pages.pageSize
+		}
+		if err := c.server.readBytes(ctx, pages.pageLSN, end, pages.addBytes); err != nil {
+			return err
+		} else if isFinal {
+			return pages.parsePage()
+		}
 	}
-	return pages.parsePage()
 }
 
 func (c *commitCollector) addRecord(added record) error {
@@ -305,7 +316,6 @@ func (c *commitCollector) addCommit(committed record, data *decoder) {
 			break
 		}
 	}
-	c.mergeCommittedWrites()
 	c.visit(commit)
 }
 

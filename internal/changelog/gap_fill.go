@@ -12,14 +12,17 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 )
 
-// findNextGeneration returns the *ResyncError of a follower whose generation has ended, unless a call to store fails.
-func (f *follower) findNextGeneration(ctx context.Context, store config.Node, description protocol.Description) error {
-	reason := fmt.Sprintf("generation %d ended because the primary's slot could not continue it", f.after.Generation)
+func (f *follower) describeGenerationEnd() string {
+	return fmt.Sprintf("generation %d ended because the primary's slot could not continue it", f.after.Generation)
+}
+
+// findGapFill returns a *ResyncError that IsFilled if store has a generation that continues the follower's last transaction.
+func (f *follower) findGapFill(ctx context.Context, store config.Node, description protocol.Description) error {
 	index := slices.IndexFunc(description.Ranges, func(stored segment.Range) bool {
 		return stored.Generation == f.after.Generation+1 && stored.After < stored.Through
 	})
 	if index < 0 {
-		return newResyncError(description, reason)
+		return nil
 	}
 	start := segment.Point{Generation: f.after.Generation + 1, Position: description.Ranges[index].After}
 	var base segment.Point
@@ -33,13 +36,10 @@ func (f *follower) findNextGeneration(ctx context.Context, store config.Node, de
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil || base.Generation != f.after.Generation || base.Position != f.after.Position || f.contradicts(base) {
 		return err
 	}
-	if base.Generation != f.after.Generation || base.Position != f.after.Position || f.contradicts(base) {
-		return newResyncError(description, reason)
-	}
-	return &ResyncError{Generation: start.Generation, Position: start.Position, Reason: reason, IsFilled: true}
+	return &ResyncError{Generation: start.Generation, Position: start.Position, Reason: f.describeGenerationEnd(), IsFilled: true}
 }
 
 // contradicts reports whether the node has received another transaction at the position of point.
