@@ -11,12 +11,14 @@ import (
 )
 
 const (
-	// exactTablesQuery returns an ExactTable for each OID of $1 that is exact.
+	// exactTablesQuery returns an ExactTable for each OID of $1 that is exact. It estimates each index as large as the key's.
 	exactTablesQuery = `
 		SELECT table_oid, pg_relation_size(table_oid), pg_table_size(table_oid),
 			array_remove(array_agg(id ORDER BY id) FILTER (WHERE is_early), NULL),
 			coalesce(bool_or(stage = 1 AND NOT is_early), false) OR (SELECT relispartition FROM pg_class WHERE oid = table_oid)
-				OR EXISTS (SELECT FROM lagproof.deferred_statement WHERE table_name IS NULL)
+				OR EXISTS (SELECT FROM lagproof.deferred_statement WHERE table_name IS NULL),
+			count(*) FILTER (WHERE is_early) * greatest(pg_indexes_size(table_oid), pg_relation_size(table_oid) / 10)::float8
+				/ nullif(pg_size_bytes(nullif(current_setting('max_slot_wal_keep_size'), '-1')), 0) > 0.4 IS TRUE
 		FROM unnest($1::oid[]) AS table_oid LEFT JOIN lagproof.deferred_statement ON table_name = table_oid::regclass::text
 		WHERE lagproof.is_table_exact(table_oid) AND pg_relation_size(table_oid) IS NOT NULL GROUP BY table_oid`
 
@@ -39,6 +41,9 @@ type ExactTable struct {
 	EarlyBuildIDs []int64
 	// NeedsLateAnalyze is true if Finish must analyze it, because it builds another index or analyzes its parent.
 	NeedsLateAnalyze bool
+	// BuildsEndangerSlot is true if the WAL of those builds is a large part of max_slot_wal_keep_size. A slot retains all
+	// of it unless they are concurrent.
+	BuildsEndangerSlot bool
 }
 
 // ListExactTables returns those tables of oids that are exact.

@@ -146,9 +146,12 @@ func (r *round) handleEvents() error {
 			return err
 		}
 		r.readBack.pollFeed()
-		if isSlotFull, err := r.slotGuard.mustPause(r.ctx, r.conn, r.finisher.IsBuilding()); err != nil {
+		isSlotFull, err := r.slotGuard.mustPause(r.ctx, r.conn, r.finisher.IsBuilding())
+		if err != nil {
 			return err
-		} else if err := r.startLoaders(isEnding, isSlotFull); err != nil {
+		}
+		r.finisher.SetSlotFull(isSlotFull)
+		if err := r.startLoaders(isEnding, isSlotFull); err != nil {
 			return err
 		}
 		hasUnclaimedRange := r.startTransfers(isEnding)

@@ -21,7 +21,7 @@ const (
 	maxSlotUsage = 0.5
 )
 
-// slotGuard pauses the loaders before their WAL invalidates the hasher's slot. The slot retains it while the walsender is
+// slotGuard pauses the loaders, and the start of builds and vacuums, before their WAL invalidates the hasher's slot. The slot retains it while the walsender is
 // behind, and until a blocking build commits.
 type slotGuard struct {
 	isFull     bool

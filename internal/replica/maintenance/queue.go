@@ -38,6 +38,8 @@ const (
 	logSizeDivisor       = 64
 	// Even a lagging applier loses less to the build of tinyHeapBytes than a concurrent one would wait.
 	tinyHeapBytes = 512 << 10
+	// A smaller table is frozen and analyzed by one statement, after its builds.
+	minEarlyFreezeBytes = 256 << 20
 	// maxCancelCount is the number of cancellations for DDL after which a table's work is left to schema.Finish.
 	maxCancelCount       = 3
 	blockerCheckInterval = 200 * time.Millisecond
@@ -78,6 +80,7 @@ type Queue struct {
 	mutex                    sync.Mutex
 	tables                   map[uint32]*tableWork
 	builds, vacuums, running []*task
+	isSlotFull               bool
 }
 
 type tableWork struct {
@@ -86,6 +89,7 @@ type tableWork struct {
 	signature               string
 	buildCount, cancelCount int
 	hasFailed, hasAnalyzed  bool
+	hasEarlyFreeze          bool
 	// waitingStatements are those of addStatement that have not started.
 	waitingStatements []string
 }
@@ -134,6 +138,7 @@ func (q *Queue) AddExactTables(ctx context.Context, conn *pgx.Conn, signatures m
 		for _, exact := range exactTables {
 			table := &tableWork{ExactTable: exact, signature: signatures[exact.OID], buildCount: len(exact.EarlyBuildIDs)}
 			q.tables[exact.OID] = table
+			q.queueEarlyFreezeLocked(table)
 			for _, id := range exact.EarlyBuildIDs {
 				q.builds = append(q.builds, &task{table: table, buildID: id})
 			}
@@ -170,12 +175,24 @@ func (q *Queue) addStatement(oid uint32, sql string) {
 	})
 }
 
+// queueEarlyFreezeLocked freezes a large table before its builds, unless another build's snapshot prevents that. Afterwards its
+// pages have left the cache, and the applier's backlog would make the vacuum write most of them again.
+func (q *Queue) queueEarlyFreezeLocked(table *tableWork) {
+	isBuild := func(other *task) bool { return other.buildID != 0 }
+	if table.buildCount == 0 || table.SizeBytes < minEarlyFreezeBytes || slices.ContainsFunc(q.running, isBuild) {
+		return
+	}
+	table.hasEarlyFreeze = true
+	q.vacuums = slices.DeleteFunc(q.vacuums, func(waiting *task) bool { return waiting.table.OID == table.OID })
+	q.builds = append(q.builds, &task{table: table, readyTime: time.Now(), isExclusive: true, vacuumSQL: freezeSQL})
+}
+
 func (q *Queue) queueFinalVacuumLocked(table *tableWork) {
 	if table.buildCount > 0 {
 		return
 	}
 	// Each VACUUM reads all of pg_class, which is more than a tiny table.
-	freezes, analyzes := table.SizeBytes > tinyHeapBytes, !table.NeedsLateAnalyze && !table.hasFailed
+	freezes, analyzes := table.SizeBytes > tinyHeapBytes && !table.hasEarlyFreeze, !table.NeedsLateAnalyze && !table.hasFailed
 	final := &task{table: table, readyTime: time.Now(), isExclusive: true, isFinalAnalyze: analyzes}
 	switch {
 	case freezes && analyzes:
@@ -219,6 +236,16 @@ func (q *Queue) IsBlockingApplier() bool {
 	})
 }
 
+// SetSlotFull keeps any task from starting while isSlotFull, because its WAL could invalidate the hasher's slot.
+func (q *Queue) SetSlotFull(isSlotFull bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isSlotFull != isSlotFull {
+		q.isSlotFull = isSlotFull
+		q.changed.Update(func(*struct{}) {})
+	}
+}
+
 // RecordCaughtUp says that the applier has no backlog.
 func (q *Queue) RecordCaughtUp() {
 	q.caughtUpTime.Store(new(time.Now()))
@@ -240,6 +267,9 @@ func (q *Queue) ListAnalyzedTables() (oids []uint32) {
 func (q *Queue) takeTask() *task {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.isSlotFull {
+		return nil
+	}
 	caughtUpTime := q.caughtUpTime.Load()
 	blockingLimit := int64(-1)
 	if caughtUpTime != nil && time.Since(*caughtUpTime) < MaxBlockingLag {
@@ -248,7 +278,8 @@ func (q *Queue) takeTask() *task {
 	for _, queue := range []*[]*task{&q.builds, &q.vacuums} {
 		for index, next := range *queue {
 			if next.buildID != 0 {
-				next.isExclusive, next.readyTime = next.table.HeapBytes > max(blockingLimit, tinyHeapBytes), time.Now()
+				next.isExclusive = next.table.HeapBytes > max(blockingLimit, tinyHeapBytes) || next.table.BuildsEndangerSlot
+				next.readyTime = time.Now()
 			}
 			if !slices.ContainsFunc(q.running, next.mustFollow) {
 				// Moving the few tasks before it costs less than moving the many after it.

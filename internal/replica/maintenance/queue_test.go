@@ -31,3 +31,21 @@ func TestBuildsOfATableRunTogetherOnlyIfTheyMayBlockTheApplier(t *testing.T) {
 		require.Equal(t, testCase.expected, queue.takeTask() != nil, name)
 	}
 }
+
+func TestLargeTableIsFrozenBeforeItsBuildsAndOnlyAnalyzedAfterThem(t *testing.T) {
+	queue := NewQueue(&host.Environment{Config: &config.Config{}})
+	queue.FreezeLoadedRows(1)
+	table := &tableWork{ExactTable: schema.ExactTable{OID: 1, SizeBytes: minEarlyFreezeBytes}, buildCount: 1}
+	queue.queueEarlyFreezeLocked(table)
+	queue.builds = append(queue.builds, &task{table: table, buildID: 1})
+	queue.SetSlotFull(true)
+	require.Nil(t, queue.takeTask())
+	queue.SetSlotFull(false)
+	for _, expectedSQL := range []string{freezeSQL, "", analyzeSQL} {
+		next := queue.takeTask()
+		require.Equal(t, expectedSQL, next.vacuumSQL)
+		require.Nil(t, queue.takeTask())
+		queue.completeTask(next, nil)
+	}
+	require.True(t, queue.IsIdle())
+}
