@@ -37,6 +37,7 @@ const (
 	readStandbySQL = `
 		SELECT pg_is_in_recovery(), %s,
 			ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE slot_name IN ($1, $2) AND wal_status <> 'lost')`
+	readTemporarySQL = `SELECT pg_is_in_recovery(), EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND temporary)`
 	// After a promotion, the slot belongs to its reader. So each statement that changes it repeats the check.
 	dropSQL = `
 		SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
@@ -87,6 +88,27 @@ func (s *standbySlot) synchronize(ctx context.Context) error {
 		_, err = s.standby.Exec(ctx, "SELECT pg_drop_replication_slot($1)", s.candidateName)
 	}
 	return err
+}
+
+// hastenSynchronization serves a standby that synchronizes slots itself. Its copy of a new slot is temporary, and is lost in a
+// failover, until the primary's slot has passed later records of the running transactions. Meanwhile the standby checks ever
+// less often, so without these records that takes up to a minute.
+func (s *standbySlot) hastenSynchronization(ctx context.Context) error {
+	for {
+		var isStandby, isTemporary bool
+		err := s.standby.QueryRow(ctx, readTemporarySQL, s.name).Scan(&isStandby, &isTemporary)
+		if err == nil && !isStandby {
+			return errPromoted
+		} else if err != nil || !isTemporary {
+			return err
+		}
+		if err := s.primary.QueryRow(ctx, readPrimarySQL, s.name).Scan(nil, &s.canLogSnapshot); err != nil {
+			return err
+		}
+		if err := errors.Join(s.logSnapshot(ctx), host.Sleep(ctx, creationSnapshotInterval)); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *standbySlot) createCandidate(ctx context.Context) error {

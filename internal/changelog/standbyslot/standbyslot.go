@@ -1,5 +1,5 @@
 // Package standbyslot keeps a copy's replication slots on its PostgreSQL 16 standbys, so that a failover leaves no gap.
-// Later versions synchronize slots themselves, and an earlier standby cannot create one.
+// Later versions synchronize slots themselves, which it only hastens, and an earlier standby cannot create one.
 //
 // A standby's slot never passes the primary's, so after a promotion it repeats transactions and skips none. One that
 // was created too recently is ahead of its reader, which detects that as it does for any other slot.
@@ -9,10 +9,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -71,14 +71,15 @@ func (s *Service) maintainWhileRunning(ctx context.Context, address, name string
 	return err
 }
 
-// maintainSlot returns the delay before the next call, once the server at address is no standby of version 16.
+// maintainSlot returns the delay before the next call, once the server at address is no standby of version 16 or later.
 func (s *Service) maintainSlot(ctx context.Context, address, name string) (time.Duration, error) {
 	standby, err := postgres.ConnectToStandby(ctx, s.env.GetDatabase(), address, component)
 	if err != nil {
 		return standbyCheckInterval, nil // The server is the primary, or status reports it as unreachable.
 	}
 	defer postgres.Close(standby)
-	if !strings.HasPrefix(standby.PgConn().ParameterStatus("server_version"), "16") {
+	version := dialect.GetVersion(standby.PgConn())
+	if version < 16 {
 		return versionCheckInterval, nil
 	}
 	primary, err := postgres.Connect(ctx, s.env.GetDatabase(), component)
@@ -90,9 +91,13 @@ func (s *Service) maintainSlot(ctx context.Context, address, name string) (time.
 		primary: primary, standby: standby, name: name, candidateName: name + "_candidate",
 		canKeepSlotsSQL: control.FormatCanKeepSlots(s.env.Config.Schema.AllowUnlimitedSlotSize),
 	}
+	takeStep := slot.synchronize
+	if version > 16 {
+		takeStep = slot.hastenSynchronization
+	}
 	for {
 		startTime := time.Now()
-		err := slot.synchronize(ctx)
+		err := takeStep(ctx)
 		if err == nil {
 			err = host.Sleep(ctx, max(advanceInterval, idleFactor*min(time.Since(startTime), time.Minute)))
 		}
