@@ -104,9 +104,12 @@ func (m *slotMover) requireUnchangedExport(ctx context.Context) error {
 	return fmt.Errorf("a publication or one of slot:%s changed during the attempt", strings.Join(slices.Compact(names), ", slot:"))
 }
 
-// prepareTarget creates the source's slots and publications here.
+// prepareTarget creates the source's slots and publications here. A promotion has no source.
 func (m *slotMover) prepareTarget(ctx context.Context, attempt uint64) error {
 	known, _ := m.environment.Topology.Get()
+	if known.Cutover.IsPromotion {
+		return nil
+	}
 	source, _ := m.environment.Config.FindAgent(m.environment.Node.Shard, known.PrimarySite)
 	export, err := exportSlotsEndpoint.Call(ctx, m.environment.Client, source, attempt)
 	if err != nil || len(export.Slots) == 0 {
