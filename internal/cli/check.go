@@ -49,6 +49,8 @@ type checkResult struct {
 	Plans    []shardPlan        `json:"plans,omitempty"`
 	// sourceReports has the report of each shard's primary.
 	sourceReports map[string]preflight.Report
+	// emptyTargets are the agents whose database is yet to get the schema.
+	emptyTargets []config.Node
 	// hasOtherVersion is true if a target has another major version than its primary.
 	hasOtherVersion bool
 }
@@ -81,6 +83,7 @@ func runCheck(command *cobra.Command, options *globalOptions, session *session, 
 		return err
 	}
 	result := checkSites(command, session, state, state.Sites)
+	result.tryRestores(command.Context(), session, func(preflight.Facts) bool { return true })
 	result.computeEstimate(command.Context(), session, state, hasAdoptFlag(command))
 	printText := result.printReport
 	if printsPlan {
@@ -100,6 +103,8 @@ func runCheck(command *cobra.Command, options *globalOptions, session *session, 
 // refusal if one of those is an error.
 func runPreflight(command *cobra.Command, session *session, state topology.State, reportedSites ...string) error {
 	result := checkSites(command, session, state, reportedSites)
+	// The trial takes as long as the restore that follows. Only an extension, beside plpgsql, can make that succeed and the copy fail.
+	result.tryRestores(command.Context(), session, func(source preflight.Facts) bool { return len(source.ExtensionSchemas) > 1 })
 	if err := command.Context().Err(); err != nil {
 		return err
 	}
@@ -113,6 +118,9 @@ func checkSites(command *cobra.Command, session *session, state topology.State, 
 	result := inspectCopies(command.Context(), session, state, schema.CheckRequest{ShouldAdopt: hasAdoptFlag(command)})
 	result.Findings = slices.DeleteFunc(result.Findings, func(finding copyFinding) bool {
 		return !slices.Contains(reportedSites, finding.Site)
+	})
+	result.emptyTargets = slices.DeleteFunc(result.emptyTargets, func(node config.Node) bool {
+		return !slices.Contains(reportedSites, node.Site)
 	})
 	if hasAdoptFlag(command) && result.getRefusal() == nil {
 		result.callAdoption(command.Context(), session, reportedSites, adopt.Request{IsDryRun: true})
@@ -155,6 +163,9 @@ func inspectCopies(
 			})
 		} else if isFound && response.Node.Site != state.PrimarySite {
 			result.addFindings(response.Node, preflight.Compare(source.Facts, response.Response.Facts)...)
+			if !response.Response.Facts.IsInstalled && !request.ShouldAdopt {
+				result.emptyTargets = append(result.emptyTargets, response.Node)
+			}
 			result.hasOtherVersion = result.hasOtherVersion || response.Response.Facts.MajorVersion > source.Facts.MajorVersion
 		}
 	}
@@ -176,6 +187,24 @@ func inspectCopies(
 		result.addFindings(responses[index].Node, findings...)
 	}
 	return result
+}
+
+// tryRestores restores the schema on the empty targets of the selected sources and rolls it back, unless there is an error already.
+func (r *checkResult) tryRestores(ctx context.Context, session *session, isSelected func(source preflight.Facts) bool) {
+	if r.getRefusal() != nil {
+		return
+	}
+	agents := slices.DeleteFunc(r.emptyTargets, func(node config.Node) bool { return !isSelected(r.sourceReports[node.Shard].Facts) })
+	for _, response := range schema.TrialRestoreEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
+		r.addFindings(response.Node, response.Response...)
+		if response.Err != nil {
+			r.addFindings(response.Node, preflight.Finding{
+				Severity: preflight.SeverityWarning, Object: "the schema",
+				Problem: fmt.Sprintf("could not be restored on trial: %v", response.Err),
+				Remedy:  "Run check again. After start, status names a restore that fails.",
+			})
+		}
+	}
 }
 
 // computeEstimate measures no speed during a migration, whose change stream the measurement would delay.

@@ -120,6 +120,9 @@ func New(environment *host.Environment) (*Service, error) {
 		return s.refreshStatus(ctx, connection, true)
 	})
 	handle(s, dumpEndpoint, (&dumper{Service: s}).createDump)
+	trial := &trialRestorer{Service: s}
+	handle(s, trialDumpEndpoint, trial.createDump)
+	handle(s, TrialRestoreEndpoint, trial.restoreAndCompare)
 	handle(s, referenceEndpoint, s.loadReference)
 	handle(s, accessEndpoint, s.exportAndRetainAccess)
 	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)

@@ -61,3 +61,13 @@ DO $block$ BEGIN
         ALTER TABLE lagproof.position ENABLE ALWAYS TRIGGER withhold_position;
     END IF;
 END $block$;
+
+-- set_replication_role sets session_replication_role until the end of the transaction. A managed service may let lagproof's
+-- role do that only with a SET statement, and not with set_config or the SET clause of a function.
+CREATE OR REPLACE FUNCTION lagproof.set_replication_role(role_name text)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.<>) role_name THEN
+        EXECUTE pg_catalog.format('SET LOCAL session_replication_role = %L', role_name);
+    END IF;
+END $$;

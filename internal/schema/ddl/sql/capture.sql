@@ -383,7 +383,7 @@ BEGIN
 
     PERFORM lagproof.add_suppression_depth(1);
     -- The application's event triggers must not see the DDL below. A change of this setting discards every cached plan.
-    PERFORM set_config('session_replication_role', 'replica', true) WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O');
+    PERFORM lagproof.set_replication_role('replica') WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O');
     -- CREATE INDEX holds only a SHARE lock, but a unique index can become the table's replica identity.
     PERFORM lagproof.record_alterations(ARRAY[indrelid]) FROM pg_event_trigger_ddl_commands() JOIN pg_index ON indexrelid = objid
     WHERE tg_tag = 'CREATE INDEX' AND indisunique;
@@ -412,5 +412,5 @@ BEGIN
                 CASE WHEN tg_tag = 'ALTER TABLE' AND resent_oids <> '{}' THEN lagproof.summarize_resent_tables(statement, resent_oids) END), resent_oids);
         PERFORM lagproof.emit_rows(relation_oid) FROM unnest(resent_oids) AS relation_oid WHERE pg_relation_size(relation_oid) > 0;
     END IF;
-    PERFORM lagproof.add_suppression_depth(-1), set_config('session_replication_role', replication_role, true);
+    PERFORM lagproof.add_suppression_depth(-1), lagproof.set_replication_role(replication_role);
 END $function$;

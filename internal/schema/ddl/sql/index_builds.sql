@@ -90,9 +90,10 @@ $function$;
 -- those of the columns of list_named_columns with pglz. The build must follow in a later transaction, because it would also
 -- index the old row versions.
 CREATE OR REPLACE FUNCTION lagproof.recompress_columns(named_columns jsonb)
-RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
 SET default_toast_compression = pglz SET lock_timeout = 0 AS $function$
 BEGIN
+    PERFORM lagproof.set_replication_role('replica');
     -- No application can define a cast between two built-in types.
     PERFORM lagproof.write_rows(attrelid, format('UPDATE ONLY %s SET %I = format(''%%s'', %2$I)::%s WHERE pg_column_compression(%2$I) = ''lz4''',
         attrelid::regclass, attname, format_type(atttypid, atttypmod)))
@@ -104,10 +105,11 @@ END $function$;
 
 -- Does that for the oldest recorded failure of this kind, once, and returns its row of ddl_failure or NULL.
 CREATE OR REPLACE FUNCTION lagproof.recompress_for_failed_index()
-RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $function$
+RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
 DECLARE
     failure lagproof.ddl_failure;
 BEGIN
+    PERFORM lagproof.set_replication_role('replica');
     UPDATE lagproof.ddl_failure SET payload = payload || '{"is_recompressed": true}' WHERE id = (
         SELECT min(id) FROM lagproof.ddl_failure
         WHERE error LIKE '%(SQLSTATE 54000)' AND NOT payload ? 'is_recompressed'

@@ -91,8 +91,12 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.restore_extension(extension_name name, schema_name name, primary_version text)
 RETURNS void LANGUAGE plpgsql AS $function$
 BEGIN
-    EXECUTE format('CREATE EXTENSION IF NOT EXISTS %I WITH SCHEMA %I %s', extension_name, schema_name, (
-        SELECT format('VERSION %L', version) FROM pg_available_extension_versions WHERE name = extension_name AND version = primary_version));
+    -- Another version can require another schema, as pg_cron does from 1.5 on. The comparison before a cutover names that.
+    EXECUTE format('CREATE EXTENSION IF NOT EXISTS %I WITH SCHEMA %I %s', extension_name, coalesce(chosen.schema, schema_name),
+        'VERSION ' || quote_literal(chosen.version))
+    FROM (SELECT) AS one_row LEFT JOIN pg_available_extension_versions AS chosen ON name = extension_name
+        AND version IN (primary_version, (SELECT default_version FROM pg_available_extensions WHERE name = extension_name))
+    ORDER BY version <> primary_version LIMIT 1;
     PERFORM lagproof.pin_function(function_oid) FROM lagproof.list_pinnable_functions() WHERE NOT is_pinned;
 END $function$;
 

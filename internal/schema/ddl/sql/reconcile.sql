@@ -276,8 +276,8 @@ BEGIN
         WHERE tgrelid = to_regclass(names[2]) AND tgname = names[1] AND relnamespace <> 'lagproof'::regnamespace
           AND pg_has_role(session_user, relowner, 'MEMBER')
     ) THEN
-        PERFORM lagproof.add_suppression_depth(1), set_config('session_replication_role', 'replica', true);
+        PERFORM lagproof.add_suppression_depth(1), lagproof.set_replication_role('replica');
         EXECUTE format('DROP TRIGGER %I ON %s', names[1], to_regclass(names[2]));
-        PERFORM lagproof.add_suppression_depth(-1), set_config('session_replication_role', replication_role, true);
+        PERFORM lagproof.add_suppression_depth(-1), lagproof.set_replication_role(replication_role);
     END IF;
 END $function$;

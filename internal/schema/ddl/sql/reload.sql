@@ -79,11 +79,12 @@ END $function$;
 
 -- Is replay_ddl for a copy that can be in a resync. The log does not have the rows that a statement which is_missed has resent.
 CREATE OR REPLACE FUNCTION lagproof.replay_on_any_rows(captured jsonb, is_missed boolean)
-RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 AS $function$
+RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $function$
 DECLARE
     is_in_resync boolean := EXISTS (SELECT FROM lagproof.position WHERE state = 'resync_required');
     saved_oids oid[];
 BEGIN
+    PERFORM lagproof.set_replication_role('replica');
     IF coalesce(captured ->> 'version', '') NOT IN ('1', '2') OR EXISTS (SELECT FROM lagproof.schema_restore WHERE is_loading)
         OR EXISTS (SELECT FROM lagproof.ddl_history WHERE token = (captured ->> 'token')::uuid) THEN
         PERFORM lagproof.replay_ddl(captured);

@@ -254,7 +254,7 @@ BEGIN
 END $function$;
 
 CREATE OR REPLACE FUNCTION lagproof.execute_captured_statement(payload jsonb)
-RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 SET check_function_bodies = off AS $function$
+RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 SET check_function_bodies = off AS $function$
 DECLARE
     -- The values of the names that ADD COLUMN would add. The payload also has those of older columns, under their latest names.
     value_texts jsonb := (
@@ -275,6 +275,7 @@ DECLARE
     unguarded_object_count bigint;
     missing_check record;
 BEGIN
+    PERFORM lagproof.set_replication_role('replica');
     PERFORM lagproof.require_attached_indexes(lagproof.find_attached_partition(payload)) WHERE has_pending_index;
     -- An earlier release has added this key to a failed statement whose resent rows are not in the log.
     PERFORM lagproof.quarantine_table_rows(jsonb_array_elements_text(payload -> 'resent_tables')::regclass) WHERE payload ? 'keeps_rows';
@@ -340,7 +341,7 @@ $function$;
 -- Replays a captured statement unless this copy already includes it. A transient error is raised.
 -- Any other is recorded in ddl_failure, so that one statement does not stop the stream.
 CREATE OR REPLACE FUNCTION lagproof.replay_ddl(captured jsonb)
-RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET lock_timeout = 0 AS $function$
+RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $function$
 DECLARE
     is_copy_incomplete boolean := EXISTS (SELECT FROM lagproof.schema_restore WHERE is_loading);
     -- From version 17 on, a transaction can use the labels that it adds to its own enum, unless either statement ran in a
@@ -352,6 +353,7 @@ DECLARE
     has_passed_trial boolean := false;
     error_location text;
 BEGIN
+    PERFORM lagproof.set_replication_role('replica');
     IF coalesce(captured ->> 'version', '') NOT IN ('1', '2') THEN
         RAISE 'DDL marker has format version %; this release reads versions 1 and 2', captured ->> 'version';
     END IF;

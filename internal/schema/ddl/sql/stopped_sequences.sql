@@ -61,13 +61,16 @@ END $function$;
 -- Stops the sequences that the transaction has resumed or created. Its locks do not show which statement took them,
 -- so after an earlier stop each later statement would resume these sequences again.
 CREATE OR REPLACE FUNCTION lagproof.stop_locked_sequences()
-RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $function$
+RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $function$
 DECLARE
     locked_oids oid[] := lagproof.list_locked_relations();
+    replication_role text := current_setting('session_replication_role');
 BEGIN
+    PERFORM lagproof.set_replication_role('replica');
     DELETE FROM lagproof.pending_sequence_stop WHERE transaction_id = NEW.transaction_id;
     DELETE FROM lagproof.stopped_sequence WHERE relation = ANY (locked_oids) AND NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = relation);
     PERFORM lagproof.add_suppression_depth(1), lagproof.stop_sequences(locked_oids, NEW.narrows_all), lagproof.add_suppression_depth(-1);
+    PERFORM lagproof.set_replication_role(replication_role);
     RETURN NULL;
 END $function$;
 REVOKE ALL ON FUNCTION lagproof.stop_locked_sequences FROM PUBLIC;

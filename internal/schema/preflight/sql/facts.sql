@@ -19,6 +19,8 @@ SELECT json_build_object(
                 UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc
                 UNION ALL SELECT tableoid, oid, typnamespace, typowner FROM pg_type WHERE typtype IN ('d', 'e', 'r')
                 UNION ALL SELECT tableoid, oid, oid, nspowner FROM pg_namespace
+                    -- That is the default before PostgreSQL 15, and the restore succeeds without it.
+                    WHERE (nspname, nspowner) <> ('public', 10)
             ) AS object (catalog_oid, object_oid, schema_oid, owner_oid) JOIN pg_namespace ON pg_namespace.oid = schema_oid
             WHERE {{user_schema}} AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog_oid AND objid = object_oid AND deptype IN ('e', 'i')))
         ORDER BY 1),
