@@ -62,8 +62,13 @@ func (a access) updateResolved(modify func() error) error {
 
 // updateRows is update for a function that modifies the rows of lookups in one table.
 func (a access) updateRows(id TableID, lookups []lookup, modify func(*table) error) error {
+	return a.updateListedRows(id, func() []lookup { return lookups }, modify)
+}
+
+// updateListedRows is updateRows for lookups that must be chosen under the lock.
+func (a access) updateListedRows(id TableID, listLookups func() []lookup, modify func(*table) error) error {
 	return a.update(func() error {
-		if err := a.index.rows.fetchRowsUnlocked(lookups, a); err != nil {
+		if err := a.index.rows.fetchRowsUnlocked(listLookups(), a); err != nil {
 			return err
 		}
 		return a.index.trees.modifyTable(id, modify)

@@ -33,11 +33,19 @@ func (s *Scan) MergeTuples(chunk *Chunk, tuples snapshot.Range, unreadablePageCo
 	}
 	isBlind := !current.IsBuilt && !current.IsKeyless() && !current.Gap.IsOpen() && !current.Pass.ReadsKeysOnly &&
 		current.KeyCount >= x.minBlindKeyCount
-	fetchedLookups := chunk.lookups
-	if isBlind {
-		fetchedLookups = nil
+	listLookups := func() (changed []lookup) {
+		if !isBlind {
+			return chunk.lookups
+		} else if s.isOverrun() {
+			return nil
+		}
+		// mergeRowsLocked would read these one at a time, and the slower it is, the more rows change while the next chunks wait.
+		for index := range s.findChanges(chunk) {
+			changed = append(changed, chunk.lookups[index])
+		}
+		return changed
 	}
-	return s.updateRows(fetchedLookups, func(t *table) error {
+	return s.updateListedRows(listLookups, func(t *table) error {
 		if !t.Pass.removePendingTuples(tuples) {
 			return fmt.Errorf("tuple IDs [%d, %d) of table %s are not pending", tuples.Start, tuples.End, t.Catalog.Name)
 		}
@@ -102,11 +110,18 @@ func (s *Scan) resolveSnapshot() (err error) {
 	return err
 }
 
+// isOverrun reports whether the write log has discarded a change that the scan needs. It needs the index's mutex.
+func (s *Scan) isOverrun() bool { return s.start < s.writes.start }
+
 func (s *Scan) getAccess() access { return access{index: s.index, worker: s.Worker, isScan: true} }
 
 func (s *Scan) updateRows(lookups []lookup, modify func(*table) error) error {
-	return s.getAccess().updateRows(s.tableID, lookups, func(t *table) error {
-		if s.start < s.writes.start {
+	return s.updateListedRows(func() []lookup { return lookups }, modify)
+}
+
+func (s *Scan) updateListedRows(listLookups func() []lookup, modify func(*table) error) error {
+	return s.getAccess().updateListedRows(s.tableID, listLookups, func(t *table) error {
+		if s.isOverrun() {
 			return ErrSnapshotTooOld
 		}
 		return modify(t)
