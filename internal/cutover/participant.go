@@ -41,6 +41,8 @@ type Participant struct {
 	status    host.Watched[Status]
 	// warmUpMutex keeps two calls of warmSessions from each holding a part of the pool.
 	warmUpMutex sync.Mutex
+	// readOnlyMutex orders the changes of default_transaction_read_only with the start of an attempt.
+	readOnlyMutex sync.Mutex
 
 	// handover is that of the latest attempt in which this copy was the source. handoverMutex serializes its
 	// creation and its end.
@@ -102,6 +104,7 @@ func (p *Participant) Run(ctx context.Context) error {
 	group.Go(func() { p.repeatUnlessStopped(ctx, "sample the primary's sequences", p.sampleSequences) })
 	group.Go(func() { p.repeatUnlessStopped(ctx, "refresh the fence's shortcut", p.refreshShortcut) })
 	group.Go(func() { p.repeatUnlessStopped(ctx, "settle the consumers' slots", p.slotMover.settleAndWait) })
+	group.Go(func() { p.repeatUnlessStopped(ctx, "report a replica as read-only", p.keepReadOnly) })
 	return p.Resolver.Run(ctx)
 }
 
@@ -166,6 +169,9 @@ func (p *Participant) warmSessions(ctx context.Context) error {
 // hasher's on the source.
 func (p *Participant) createSlot(ctx context.Context, request attemptRequest) error {
 	if p.environment.Node.Site == request.TargetSite {
+		if err := p.resetReadOnly(ctx); err != nil {
+			return err
+		}
 		if err := p.slotMover.prepareTarget(ctx, request.Attempt); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
@@ -164,7 +165,7 @@ func loadAccess(ctx context.Context, querier postgres.Querier) (result access, e
 	err = querier.QueryRow(ctx, `SELECT CASE WHEN has_table_privilege('pg_authid', 'SELECT')
 		THEN '(SELECT rolpassword FROM pg_authid WHERE oid = pg_roles.oid)' ELSE 'NULL' END`).Scan(&passwordExpression)
 	if err == nil {
-		err = querier.QueryRow(ctx, strings.ReplaceAll(accessSQL, "{{password}}", passwordExpression), dialect.Adapter).Scan(&result)
+		err = querier.QueryRow(ctx, catalog.ExpandSQL(strings.ReplaceAll(accessSQL, "{{password}}", passwordExpression)), dialect.Adapter).Scan(&result)
 	}
 	if err != nil {
 		return result, fmt.Errorf("read roles: %w", err)

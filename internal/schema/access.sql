@@ -20,7 +20,7 @@ WITH RECURSIVE this_database AS (
         'role', pg_get_userbyid(nullif(setrole, 0)), 'is_in_database', setdatabase <> 0, 'name', option_name, 'value', option_value,
         'is_harmless', category ~ '^(Query Tuning|Resource Usage|Reporting and Logging|Statistics)' OR setrole = 0 AND name !~ '\.') AS entry
     FROM this_database, pg_db_role_setting, pg_options_to_table(setconfig) LEFT JOIN pg_settings ON name = option_name
-    WHERE setdatabase IN (0, oid) ORDER BY setrole, setdatabase, option_name
+    WHERE setdatabase IN (0, oid) AND NOT {{is_own_setting}} ORDER BY setrole, setdatabase, option_name
 )
 SELECT json_build_object(
     'database', datname, 'session_role', current_user, 'is_superuser', is_superuser,

@@ -204,6 +204,9 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 		if err := fence.ReleaseSequences(ctx, connection, request.PrimarySequences); err != nil {
 			return err
 		}
+		if err := fence.ResetReadOnly(ctx, connection); err != nil {
+			return err
+		}
 		if _, err := connection.Exec(ctx, ddl.DropTriggersSQL); err != nil {
 			return fmt.Errorf("drop the event triggers: %w", err)
 		}

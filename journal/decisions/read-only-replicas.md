@@ -1,15 +1,22 @@
 # A fenced copy that reports itself as read-only
 
-Not built. A connection string with several hosts and `target_session_attrs=read-write` can select a fenced copy, whose writes then fail.
+## Problem
 
-libpq decides by `default_transaction_read_only` and `in_hot_standby`. Before PostgreSQL 17, which has login triggers, only
-`ALTER DATABASE ... SET default_transaction_read_only = on` changes them for one database. By reading the code, that needs:
+A connection string with several hosts and `target_session_attrs=read-write` selected a fenced copy, whose writes then failed.
 
-- **The gateways' connections to a target.** They log in before it opens, and would stay read-only. A startup parameter that
-  overrides the setting would also override a role's own `default_transaction_read_only`. So the target must reset it before
-  the first login of a preparation, and set it again after an abort, when the gateways keep those connections.
-- **The copying and comparison of database settings.** They must tell lagproof's value from the application's own.
-- **Documented writes on a replica.** `lagproof.bypass_fence`, excluded and temporary tables and the emergency SQL would need
-  `SET default_transaction_read_only = off`, which breaks programs that follow the manual.
-- **Direct sessions that outlive the opening**, such as a pooler's, stay read-only until they reconnect.
-- **`uninstall` and the emergency SQL** must reset it.
+## Decision
+
+libpq decides by `default_transaction_read_only`. The agent of a replica sets it with `ALTER DATABASE`, and the target resets it at the start
+of an attempt and again when it becomes ready. `ALTER SYSTEM` would reach open sessions too, but it affects every database, needs a superuser,
+and would put a reload into the pause.
+
+| Obstacle | Answer |
+|---|---|
+| `lagproof.bypass_fence` and the emergency SQL would need another `SET`. | Superusers and lagproof's role are exempt. An application that connects as a superuser therefore still selects a replica. |
+| The roles' synchronization would remove the setting, or copy it. | lagproof spells its values `YeS` and `nO`, which PostgreSQL stores as written. A table that recorded them would be lost with schema `lagproof`. |
+| Gateways log in to the target before it opens. | They already give such a login the defaults of the session that it continues. |
+| A direct session that began on a replica stays read-only after the opening. | Documented. |
+
+## Wrong guess
+
+A target's fence stays in phase `ready` after an abort, so the first version never set the value again after a rehearsal.

@@ -58,6 +58,7 @@ func ExpandSQL(text string) string {
 		"{{later_keywords}}", laterKeywords,
 		"{{unquote_keywords}}", unquoteKeywordsArguments,
 		"{{publication_pattern}}", PublicationPattern,
+		"{{is_own_setting}}", OwnSettingCondition,
 		"{{publish_option}}", publishOptionSQL,
 		"{{load_publication}}", LoadPublicationName,
 		"{{safe_sqlstate_pattern}}", postgres.SafeSQLStatePattern,
@@ -72,3 +73,6 @@ func ExpandSQL(text string) string {
 // publishOptionSQL is the option "publish" of a row of pg_publication.
 const publishOptionSQL = `concat_ws(', ', CASE WHEN pubinsert THEN 'insert' END, CASE WHEN pubupdate THEN 'update' END,
 	CASE WHEN pubdelete THEN 'delete' END, CASE WHEN pubtruncate THEN 'truncate' END)`
+
+// OwnSettingCondition selects the rows of pg_options_to_table that lagproof.set_read_only has stored.
+const OwnSettingCondition = "(option_name = 'default_transaction_read_only' AND option_value IN ('YeS', 'nO'))"

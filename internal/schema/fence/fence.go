@@ -67,7 +67,7 @@ func BuildInstallSQL(options Options) string {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
 	return installSQL + writeReportSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL + shortcutSQL +
-		catalog.ExpandSQL(sequencesSQL+sequenceStopperSQL+encodingSQL+consumerSlotsSQL) + fmt.Sprintf(`
+		catalog.ExpandSQL(sequencesSQL+sequenceStopperSQL+encodingSQL+consumerSlotsSQL+readOnlySQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;
     IF FOUND THEN

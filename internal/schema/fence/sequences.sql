@@ -341,6 +341,8 @@ DECLARE
     cyclic_sequences lagproof.stopped_sequence[];
 BEGIN
     PERFORM FROM lagproof.fence FOR UPDATE;
+    -- The emergency SQL of every release calls this function.
+    PERFORM lagproof.set_read_only(false);
     -- Until the first sample arrives, the primary can have used a sequence that this copy knows as unused.
     UPDATE lagproof.stopped_sequence SET sampled_value = last_value
     WHERE sampled_value IS NULL AND (is_called OR relation IN (SELECT lagproof.list_estimated_sequences()));

@@ -14,7 +14,7 @@ BEGIN
         PERFORM lagproof.require_no_shortcut();
     END IF;
     IF updated.mode = previous_mode THEN
-        PERFORM lagproof.mark_consumer_slots(updated) WHERE updated.phase = 'ready';
+        PERFORM lagproof.mark_consumer_slots(updated), lagproof.set_read_only(false) WHERE updated.phase = 'ready';
         RETURN;
     END IF;
 

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
@@ -106,11 +107,13 @@ func (r *Reader) readSettings(ctx context.Context) (map[string]Setting, error) {
 	r.settingsMutex.Lock()
 	defer r.settingsMutex.Unlock()
 	var storedSettings string
-	var canReadFiles bool
+	var canReadFiles, isMadeReadOnly bool
 	err := r.querier.QueryRow(ctx, `
 		SELECT concat(pg_postmaster_start_time(), (SELECT sum(hashtextextended(stored::text, 0)) FROM pg_db_role_setting AS stored)),
-			has_table_privilege('pg_file_settings', 'SELECT') AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')`,
-	).Scan(&storedSettings, &canReadFiles)
+			has_table_privilege('pg_file_settings', 'SELECT') AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE'),
+			EXISTS (SELECT FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, pg_options_to_table(setconfig)
+				WHERE datname = current_database() AND `+catalog.OwnSettingCondition+`)`,
+	).Scan(&storedSettings, &canReadFiles, &isMadeReadOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +131,10 @@ func (r *Reader) readSettings(ctx context.Context) (map[string]Setting, error) {
 		if !isObservable(name, category, settingContext) {
 			return nil
 		}
-		if source == "user" || source == "database user" {
+		if name == "default_transaction_read_only" && isMadeReadOnly && !canReadFiles {
+			// It is compared during the attempt, once lagproof has reset it.
+			settings[name] = Setting{Value: "off", IsDefault: true}
+		} else if source == "user" || source == "database user" {
 			settings[name], maskedNames = Setting{IsMasked: true}, append(maskedNames, name)
 		} else {
 			settings[name] = Setting{
@@ -154,7 +160,7 @@ func (r *Reader) unmaskSettings(ctx context.Context, settings map[string]Setting
 		return nil
 	}
 	var name, value string
-	rows, _ := r.querier.Query(ctx, unmaskedSettingsSQL, dialect.Adapter, maskedNames)
+	rows, _ := r.querier.Query(ctx, catalog.ExpandSQL(unmaskedSettingsSQL), dialect.Adapter, maskedNames)
 	_, err := pgx.ForEachRow(rows, []any{&name, &value}, func() error {
 		settings[name] = Setting{Value: strings.ToValidUTF8(value, "?")}
 		return nil
