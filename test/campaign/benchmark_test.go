@@ -33,6 +33,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// maxDetectionDelay is the limit of promise P4.
 	maxDetectionDelay = 2 * time.Minute
+	// damageCondition selects every tenth shipment that the load has not updated.
+	damageCondition = " WHERE id % 10 = 0 AND scan_count = 0"
 )
 
 func startMatchingCluster(b *testing.B) *harness.Cluster {
@@ -83,7 +85,7 @@ func BenchmarkDetectionAndRepair(b *testing.B) {
 
 	load = cluster.StartLoad(*loadRate)
 	startBytes := countExtraBytes(cluster)
-	damagedBytes := measureIncidentDetection(b, cluster)
+	damagedRowCount, damagedBytes := measureIncidentDetection(b, cluster)
 	load.Stop()
 	localizationBytes := countExtraBytes(cluster) - startBytes
 
@@ -94,6 +96,18 @@ func BenchmarkDetectionAndRepair(b *testing.B) {
 	b.ReportMetric((countExtraBytes(cluster)-startBytes)/damagedBytes, "total-bytes/damaged-byte")
 	cluster.RequireMatch()
 	cluster.RequireIdenticalCopies()
+
+	// The reported count is an estimate, so the quarantine shows that exactly the damaged rows were found. The load's
+	// updates correct some of them first.
+	dsn := cluster.GetDSN(0, corruptedSite)
+	const savedRowsSQL = `SELECT ARRAY[count(*) FILTER (WHERE id % 10 = 0), count(*) FILTER (WHERE id % 10 <> 0)]
+		FROM (SELECT (row_values ->> 'id')::bigint AS id FROM lagproof.quarantine) AS saved WHERE id > 0`
+	savedCounts := pgtest.QueryValue[[]int](b, dsn, savedRowsSQL)
+	require.LessOrEqual(b, savedCounts[0], damagedRowCount, "damaged rows in the quarantine")
+	require.Zero(b, savedCounts[1], "intact rows in the quarantine")
+	require.GreaterOrEqual(b, savedCounts[0], pgtest.QueryValue[int](b, dsn,
+		"SELECT count(*) FROM shipment"+damageCondition+" AND id <= $1", *shipmentCount),
+		"damaged rows in the quarantine")
 }
 
 func measureSingleDetections(b *testing.B, cluster *harness.Cluster) {
@@ -101,28 +115,30 @@ func measureSingleDetections(b *testing.B, cluster *harness.Cluster) {
 	for sampleIndex := range *sampleCount {
 		// No update of the load overwrites an extra row.
 		delays = append(delays, measureDetection(b, cluster, fmt.Sprintf(
-			"INSERT INTO shipment (id, tracking_number, origin, destination, weight_kg) VALUES (%[1]d, '%[1]d', '', '', 0)", -1-rand.Int64N(1<<50)), sampleIndex, 1))
+			"INSERT INTO shipment (id, tracking_number, origin, destination, weight_kg) VALUES (%[1]d, '%[1]d', '', '', 0)", -1-rand.Int64N(1<<50)), sampleIndex, 1, 1))
 	}
 	for _, percent := range []float64{50, 99, 100} {
 		b.ReportMetric(harness.GetPercentile(delays, percent).Seconds(), fmt.Sprintf("detection-p%g-s", percent))
 	}
 }
 
-// measureIncidentDetection corrupts every tenth row, and returns the size of those rows as text.
-func measureIncidentDetection(b *testing.B, cluster *harness.Cluster) (damagedBytes float64) {
-	const condition = " WHERE id % 10 = 0 AND scan_count = 0"
+// measureIncidentDetection corrupts every tenth row, and returns the number of those rows and their size as text.
+func measureIncidentDetection(b *testing.B, cluster *harness.Cluster) (rowCount int, byteCount float64) {
 	dsn := cluster.GetDSN(0, corruptedSite)
-	damagedBytes = pgtest.QueryValue[float64](b, dsn, "SELECT sum(octet_length(shipment::text))::float8 FROM shipment"+condition)
+	rowCount = pgtest.QueryValue[int](b, dsn, "SELECT count(*) FROM shipment"+damageCondition+" AND id <= $1", *shipmentCount)
+	byteCount = pgtest.QueryValue[float64](b, dsn, "SELECT sum(octet_length(shipment::text))::float8 FROM shipment"+damageCondition)
 	// The ranges of so many rows are all reported at once, with an estimated count.
-	minRowCount := pgtest.QueryValue[int](b, dsn, "SELECT count(*) * 3 / 4 FROM shipment"+condition)
-	delay := measureDetection(b, cluster, "LOCK shipment IN EXCLUSIVE MODE; UPDATE shipment SET weight_kg = weight_kg + 1"+condition, 0, minRowCount)
+	delay := measureDetection(b, cluster, fmt.Sprintf("LOCK shipment IN EXCLUSIVE MODE; UPDATE shipment SET weight_kg = weight_kg + 1%s AND id <= %d",
+		damageCondition, *shipmentCount), 0, rowCount*3/4, rowCount*5/4)
 	b.ReportMetric(delay.Seconds(), "incident-detection-s")
-	return damagedBytes
+	return rowCount, byteCount
 }
 
 // measureDetection runs corruptionSQL. It returns the time from the last copy passing the first differing
-// checkpoint until `mismatches` reports minRowCount rows besides the earlier ones. Polling only lengthens that time.
-func measureDetection(b *testing.B, cluster *harness.Cluster, corruptionSQL string, earlierRowCount, minRowCount int) time.Duration {
+// checkpoint until `mismatches` reports minRowCount to maxRowCount rows besides the earlier ones. Polling only lengthens that time.
+func measureDetection(
+	b *testing.B, cluster *harness.Cluster, corruptionSQL string, earlierRowCount, minRowCount, maxRowCount int,
+) time.Duration {
 	type observation struct {
 		time     time.Time
 		position int64
@@ -149,6 +165,7 @@ func measureDetection(b *testing.B, cluster *harness.Cluster, corruptionSQL stri
 		cluster.MustRun("mismatches", "--json", "--open", "--limit", fmt.Sprint(earlierRowCount+1)).DecodeJSON(b, &list)
 		if len(list.Incidents) > 0 && list.Incidents[0].OpenCount >= earlierRowCount+minRowCount {
 			require.Len(b, list.Incidents, 1)
+			require.LessOrEqual(b, list.Incidents[0].OpenCount, earlierRowCount+maxRowCount)
 			behind := slices.DeleteFunc(observations, func(observed observation) bool { return observed.position >= list.Mismatches[earlierRowCount].Position })
 			return time.Since(behind[len(behind)-1].time)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"lagproof.dev/lagproof/internal/dev/devcluster"
@@ -99,16 +100,16 @@ func generateIndexSchedule(seed uint64) schedule {
 
 func (a *activityClients) startIndexBuilds() {
 	a.repeatAction(100*time.Millisecond, func(c *client, ctx context.Context) {
+		hasFailed := false
 		for _, statement := range chooseItem(c.random, indexScripts...) {
 			connection := c.getConnection(ctx, a.shard.Gateway)
-			if connection == nil {
+			// REINDEX of the invalid index of an interrupted build is not replicated; see docs/schema-support.md.
+			if connection == nil || hasFailed && strings.HasPrefix(statement, "REINDEX") {
 				return
 			}
 			_, err := connection.Exec(ctx, statement)
-			// Replicas lack the invalid index of an interrupted build; see docs/schema-support.md.
-			if a.run.logf("%q: error %v", statement, err); err != nil {
-				return
-			}
+			a.run.logf("%q: error %v", statement, err)
+			hasFailed = hasFailed || err != nil
 		}
 	})
 	a.repeatStatements(20*time.Millisecond, a.shard.Gateway, shortCharges[0], shortCharges[2],
