@@ -29,6 +29,7 @@ const (
 	activityShortCharges                = "short transactions on charges"
 	activitySlowTransactions            = "slow transactions"
 	activityChargeUpdates               = "updates of charges"
+	activityTickets                     = "values of sequences"
 )
 
 var activityStarters = map[string]func(*activityClients){
@@ -44,6 +45,7 @@ var activityStarters = map[string]func(*activityClients){
 	activityShortCharges:                (*activityClients).startShortCharges,
 	activitySlowTransactions:            (*activityClients).startSlowTransactions,
 	activityChargeUpdates:               (*activityClients).startChargeUpdates,
+	activityTickets:                     (*activityClients).startTickets,
 }
 
 // activityClients are the running clients of one activity.

@@ -42,17 +42,7 @@ func generateFenceSchedule(seed uint64) schedule {
 	random := rand.New(rand.NewPCG(seed, 17))
 	plan.setupSQL, plan.changesSchema, plan.steps = createStyleRoutinesSQL, false, []step{{waitsForMatch: true}}
 	for range fenceRoundCount {
-		interruption := fault{
-			kind: chooseItem(random, "kill", "kill", "pause", "failover", kindTerminate), role: roleAgent,
-			site:     chooseItem(random, devcluster.SitesWithStandby...),
-			duration: chooseItem(random, 200*time.Millisecond, time.Second, 3*time.Second),
-		}
-		switch interruption.kind {
-		case "failover":
-			interruption.standbyTimeout = time.Second
-		case "kill", "pause":
-			interruption.options = chooseItem(random, nil, []string{onlyProcessOption}, []string{onlyDatabaseOption})
-		}
+		interruption := generateCutoverInterruption(random)
 		plan.steps = append(plan.steps,
 			step{activity: activityDirectWrites, action: actionRollback, waitsForMatch: true},
 			step{
@@ -61,6 +51,22 @@ func generateFenceSchedule(seed uint64) schedule {
 			})
 	}
 	return plan
+}
+
+// generateCutoverInterruption returns a fault of the agent or server of a cutover's source or target.
+func generateCutoverInterruption(random *rand.Rand) fault {
+	interruption := fault{
+		kind: chooseItem(random, "kill", "kill", "pause", "failover", kindTerminate), role: roleAgent,
+		site:     chooseItem(random, devcluster.SitesWithStandby...),
+		duration: chooseItem(random, 200*time.Millisecond, time.Second, 3*time.Second),
+	}
+	switch interruption.kind {
+	case "failover":
+		interruption.standbyTimeout = time.Second
+	case "kill", "pause":
+		interruption.options = chooseItem(random, nil, []string{onlyProcessOption}, []string{onlyDatabaseOption})
+	}
+	return interruption
 }
 
 func (a *activityClients) startDirectWrites() {

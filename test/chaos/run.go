@@ -57,6 +57,7 @@ type run struct {
 	history      history.History
 	// unrelatedDiskPaths are the lost disks that held an unrelated database.
 	unrelatedDiskPaths []string
+	ticketReceipts     []ticketReceipt
 }
 
 // result is the outcome of one schedule.
@@ -222,7 +223,9 @@ func (r *run) runSteps(ctx context.Context) (err error) {
 			if err := r.waitForWrites(ctx); err != nil {
 				return err
 			}
-			r.checkCatalogChanges(ctx)
+			if err := r.checkState(ctx); err != nil {
+				return err
+			}
 			if planned.isMeasured {
 				r.measureRecovery(planned.faults[0], primarySite, startedAt, matchedAt)
 			}
@@ -237,6 +240,14 @@ func (r *run) runSteps(ctx context.Context) (err error) {
 	if err := r.requireCutover(ctx); err != nil {
 		return err
 	}
+	return errors.Join(r.checkState(ctx), r.waitForWrites(ctx))
+}
+
+// checkState checks what the recorded WAL does not cover.
+func (r *run) checkState(ctx context.Context) error {
 	r.checkCatalogChanges(ctx)
-	return r.waitForWrites(ctx)
+	if r.schedule.checkState == nil {
+		return nil
+	}
+	return r.schedule.checkState(r, ctx)
 }

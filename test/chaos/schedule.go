@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -66,6 +67,8 @@ type schedule struct {
 	hasArchive bool
 	// setupSQL creates what the steps' activities need. A schedule that has it runs on one shard.
 	setupSQL string
+	// checkState, if set, follows each match of the steps, while no activity runs. It records its own violations.
+	checkState func(*run, context.Context) error
 	// isPeakLoad selects one large shard and bulk updates. Such a run writes too much to record a history.
 	isPeakLoad bool
 	// restoresPrimaries is set if steps have a primaryRestore. No client then prepares a transaction, because
