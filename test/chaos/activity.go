@@ -30,6 +30,7 @@ const (
 	activitySlowTransactions            = "slow transactions"
 	activityChargeUpdates               = "updates of charges"
 	activityTickets                     = "values of sequences"
+	activityHeldCharges                 = "long transactions on charges"
 )
 
 var activityStarters = map[string]func(*activityClients){
@@ -46,6 +47,7 @@ var activityStarters = map[string]func(*activityClients){
 	activitySlowTransactions:            (*activityClients).startSlowTransactions,
 	activityChargeUpdates:               (*activityClients).startChargeUpdates,
 	activityTickets:                     (*activityClients).startTickets,
+	activityHeldCharges:                 (*activityClients).startHeldCharges,
 }
 
 // activityClients are the running clients of one activity.

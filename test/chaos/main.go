@@ -36,7 +36,7 @@ var generatorByFamily = map[string]func(seed uint64) schedule{
 	"commit": generateCommitSchedule, "fence": generateFenceSchedule, "capture": generateCaptureSchedule,
 	"copy": generateCopySchedule, "large": generateLargeSchedule, "index": generateIndexSchedule,
 	"divergence": generateDivergenceSchedule, "gap": generateGapSchedule, "follower": generateFollowerSchedule,
-	"drain": generateDrainSchedule, "sequence": generateSequenceSchedule,
+	"drain": generateDrainSchedule, "sequence": generateSequenceSchedule, "start": generateStartSchedule,
 }
 
 var familyNames = strings.Join(slices.Sorted(maps.Keys(generatorByFamily)), ", ")

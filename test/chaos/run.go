@@ -207,6 +207,9 @@ func (r *run) runAndCheck(ctx context.Context) result {
 func (r *run) runSteps(ctx context.Context) (err error) {
 	stopClients := r.startClients(ctx)
 	defer func() { err = errors.Join(err, stopClients()) }()
+	if r.schedule.backgroundActivity != "" {
+		defer r.startActivity(ctx, r.schedule.backgroundActivity)()
+	}
 	if err := r.startMigration(ctx); err != nil {
 		return err
 	}

@@ -67,7 +67,9 @@ type schedule struct {
 	hasArchive bool
 	// setupSQL creates what the steps' activities need. A schedule that has it runs on one shard.
 	setupSQL string
-	// checkState, if set, follows each match of the steps, while no activity runs. It records its own violations.
+	// backgroundActivity, if set, is a key of activityStarters that runs from before start to the end.
+	backgroundActivity string
+	// checkState, if set, follows each match of the steps, after the step's activity. It records its own violations.
 	checkState func(*run, context.Context) error
 	// isPeakLoad selects one large shard and bulk updates. Such a run writes too much to record a history.
 	isPeakLoad bool
