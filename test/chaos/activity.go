@@ -30,6 +30,7 @@ const (
 	activitySlowTransactions            = "slow transactions"
 	activityChargeUpdates               = "updates of charges"
 	activityTickets                     = "values of sequences"
+	activityGapWrites                   = "writes of every kind"
 	activityHeldCharges                 = "long transactions on charges"
 )
 
@@ -47,6 +48,7 @@ var activityStarters = map[string]func(*activityClients){
 	activitySlowTransactions:            (*activityClients).startSlowTransactions,
 	activityChargeUpdates:               (*activityClients).startChargeUpdates,
 	activityTickets:                     (*activityClients).startTickets,
+	activityGapWrites:                   (*activityClients).startGapWrites,
 	activityHeldCharges:                 (*activityClients).startHeldCharges,
 }
 

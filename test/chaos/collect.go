@@ -28,9 +28,8 @@ func (r *run) collectHistory(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
 	defer cancel()
 	var list harness.MismatchList
-	result := r.runCommand(ctx, "mismatches", "--json")
-	if err := json.Unmarshal([]byte(result.Stdout), &list); err != nil && r.history.HasConverged {
-		return fmt.Errorf("%w: %s", err, result)
+	if err := r.runJSONCommand(ctx, &list, "mismatches"); err != nil && r.history.HasConverged {
+		return err
 	}
 	r.history.Mismatches = list.Mismatches
 	for _, shard := range r.endpoints.Shards {
@@ -66,6 +65,8 @@ func (r *run) collectHistory(ctx context.Context) error {
 var coveredMessages = map[string]string{
 	"large transactions written before their commit": "committed a large transaction that was written in advance",
 	"such writes that were rolled back":              "a large transaction is not written before its commit",
+	"gaps that the log filled":                       "starting a new log generation with the rows",
+	"gaps that needed a resync":                      "starting a new log generation; every copy",
 	"adoptions":                                      "adopted the database",
 	"interrupted index builds":                       "an index build was interrupted",
 }

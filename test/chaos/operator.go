@@ -23,6 +23,14 @@ func (r *run) runCommand(ctx context.Context, arguments ...string) harness.Resul
 	return harness.RunProgram(ctx, r.binaryPath, slices.Concat(arguments, []string{"--config", configPath})...)
 }
 
+func (r *run) runJSONCommand(ctx context.Context, destination any, arguments ...string) error {
+	result := r.runCommand(ctx, append(arguments, "--json")...)
+	if err := json.Unmarshal([]byte(result.Stdout), destination); err != nil {
+		return fmt.Errorf("%w: %s", err, result)
+	}
+	return nil
+}
+
 func (r *run) runDev(ctx context.Context, arguments ...string) error {
 	result := r.runCommand(ctx, slices.Concat([]string{"dev", "--dir", r.directory}, arguments)...)
 	if result.ExitStatus != harness.ExitSuccess {

@@ -48,6 +48,8 @@ type run struct {
 	followTimes map[string][]time.Time
 	// temporarySlots maps each temporary slot that observeReaders has seen to the type of its backend.
 	temporarySlots sync.Map
+	// repairCountsBySite has what the last checkFill saw.
+	repairCountsBySite map[string]repairCounts
 	// coverage counts what steps and logs have shown directly.
 	coverage checker.Coverage
 	// losses are the violations that steps have seen directly.
@@ -102,7 +104,7 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 		schedule: plan, binaryPath: binaryPath, directory: directory,
 		timeline: log.New(timelineFile, "", log.Ltime|log.Lmicroseconds|log.LUTC),
 		random:   rand.New(rand.NewPCG(0, plan.seed)),
-		coverage: checker.Coverage{}, followTimes: map[string][]time.Time{},
+		coverage: checker.Coverage{}, followTimes: map[string][]time.Time{}, repairCountsBySite: map[string]repairCounts{},
 	}
 	r.epoch.Store(1)
 	var outcome result
