@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -34,8 +35,11 @@ func runHook(ctx context.Context, environment *host.Environment, name string, ar
 	defer cancel()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...) //nolint:gosec // The operator configures the program.
 	command.Env = append(os.Environ(), "LAGPROOF_PRIMARY_SITE="+primarySite)
-	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, hookOutputTimeout
+	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}, hookOutputTimeout
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	// Pdeathsig follows the thread that started the program.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	output, err := command.CombinedOutput()
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
 		return nil
@@ -58,6 +62,7 @@ func (e *executor) recordPendingHooks(ctx context.Context) error {
 		}
 		state.PendingHooks = topology.PendingHooks{
 			Attempt: e.request.Attempt, PausedSite: state.PrimarySite, Node: e.environment.Node.Name,
+			StaleSwitchCount: state.PendingHooks.StaleSwitchCount,
 		}
 		return nil
 	})
@@ -82,7 +87,7 @@ func (e *executor) releasePooler(ctx context.Context, state topology.State) {
 	ctx, startTime := context.WithoutCancel(ctx), time.Now()
 	var err error
 	if state.IsDecided(e.request.Attempt) {
-		err = completeHooks(ctx, e.environment, state, e.state.PrimarySite)
+		err = completeHooks(ctx, e.environment, state, e.state.PrimarySite, false)
 	} else {
 		// A source that has not voted reopens without a quorum, and the fence of one that has refuses the writes.
 		err = runHook(ctx, e.environment, "resume", e.environment.Config.Cutover.ResumeHook, state.PrimarySite)
@@ -93,33 +98,61 @@ func (e *executor) releasePooler(ctx context.Context, state topology.State) {
 	}
 }
 
-// completeHooks points the pooler at the primary of the decided state, and resumes it once that accepts writes.
-func completeHooks(ctx context.Context, environment *host.Environment, state topology.State, pausedSite string) error {
-	settings := environment.Config.Cutover
-	var err error
-	if state.PrimarySite != pausedSite {
-		err = runHook(ctx, environment, "switch", settings.SwitchHook, state.PrimarySite)
-	}
-	if err == nil {
-		waitContext, cancel := context.WithTimeout(ctx, operationTimeout)
-		defer cancel()
-		// One unavailable shard must not keep the clients of the others paused.
-		_ = waitUntilSiteResolved(waitContext, environment.Config, environment.Client, newOutcome(state), state.PrimarySite)
-		err = runHook(ctx, environment, "resume", settings.ResumeHook, state.PrimarySite)
-	}
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	_, updateErr := environment.Topology.Update(ctx, func(latest *topology.State) error {
-		switch {
-		case latest.PendingHooks.Attempt != state.PendingHooks.Attempt || latest.PrimarySite != state.PrimarySite:
-		case err == nil:
-			latest.PendingHooks = topology.PendingHooks{}
-		default:
-			latest.PendingHooks.Failure = err.Error()
+// completeHooks points the pooler at the primary of the decided state, and resumes it once that accepts writes. With
+// mayHaveOrphan, it does so again when an earlier node's hook must have ended.
+func completeHooks(ctx context.Context, environment *host.Environment, state topology.State, pausedSite string, mayHaveOrphan bool) error {
+	needsSwitch := state.PrimarySite != pausedSite || state.PendingHooks.StaleSwitchCount > 0
+	err := switchAndResume(ctx, environment, state, needsSwitch)
+	if err == nil && mayHaveOrphan {
+		if err = host.Sleep(ctx, environment.Config.Cutover.HookTimeout); err == nil {
+			err = switchAndResume(ctx, environment, state, needsSwitch)
 		}
-		return nil
-	})
+	}
+	recordResult := func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+		defer cancel()
+		_, updateErr := environment.Topology.Update(ctx, func(latest *topology.State) error {
+			recordHookResult(latest, state, environment.Node.Name, needsSwitch, err)
+			return nil
+		})
+		return updateErr
+	}
+	updateErr := recordResult(ctx)
+	if updateErr != nil && needsSwitch {
+		// Nothing else would undo a switch that has followed a later cutover.
+		go retryUntilDone(ctx, recordResult) //nolint:errcheck // It fails only when the node stops.
+	}
 	return errors.Join(err, updateErr)
+}
+
+func switchAndResume(ctx context.Context, environment *host.Environment, state topology.State, needsSwitch bool) error {
+	settings := environment.Config.Cutover
+	if needsSwitch {
+		if err := runHook(ctx, environment, "switch", settings.SwitchHook, state.PrimarySite); err != nil {
+			return err
+		}
+	}
+	waitContext, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	// One unavailable shard must not keep the clients of the others paused.
+	_ = waitUntilSiteResolved(waitContext, environment.Config, environment.Client, newOutcome(state), state.PrimarySite)
+	return runHook(ctx, environment, "resume", settings.ResumeHook, state.PrimarySite)
+}
+
+// recordHookResult changes latest after node has run the hooks for state.
+func recordHookResult(latest *topology.State, state topology.State, node string, hasSwitched bool, failure error) {
+	switch pending := &latest.PendingHooks; {
+	case latest.PrimarySite != state.PrimarySite && hasSwitched:
+		if !pending.IsSet() {
+			*pending = topology.PendingHooks{Attempt: latest.Cutover.Attempt, PausedSite: latest.PrimarySite, Node: node}
+		}
+		pending.StaleSwitchCount++
+	case !pending.IsSet() || pending.Attempt != state.PendingHooks.Attempt || latest.PrimarySite != state.PrimarySite:
+	case failure != nil:
+		pending.Failure = failure.Error()
+	case pending.StaleSwitchCount == state.PendingHooks.StaleSwitchCount && pending.MayHaveOrphan == state.PendingHooks.MayHaveOrphan:
+		*pending = topology.PendingHooks{}
+	}
 }
 
 // superviseHooks waits for pending hooks whose node has failed at them or stopped, and completes them.
@@ -141,7 +174,9 @@ func (d *Driver) superviseHooks(ctx context.Context) error {
 		if state.PendingHooks != observed.PendingHooks || !state.IsDecided(state.Cutover.Attempt) {
 			return topology.ErrChanged
 		}
-		state.PendingHooks.Node = d.environment.Node.Name
+		pending := &state.PendingHooks
+		pending.Node = d.environment.Node.Name
+		pending.MayHaveOrphan = pending.MayHaveOrphan || pending.Failure == "" && pending.StaleSwitchCount == 0
 		return nil
 	})
 	if errors.Is(err, topology.ErrChanged) {
@@ -149,7 +184,7 @@ func (d *Driver) superviseHooks(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return completeHooks(ctx, d.environment, claimed, claimed.PendingHooks.PausedSite)
+	return completeHooks(ctx, d.environment, claimed, claimed.PendingHooks.PausedSite, claimed.PendingHooks.MayHaveOrphan)
 }
 
 // waitForHooks returns once no hook of attempt is pending.

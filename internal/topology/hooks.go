@@ -13,6 +13,10 @@ type PendingHooks struct {
 	// Node is responsible for the remaining hooks, and Failure is the latest error of one.
 	Node    string `json:"node"`
 	Failure string `json:"failure,omitempty"`
+	// MayHaveOrphan is set if a node stopped without recording the end of its hook, which may still be running.
+	MayHaveOrphan bool `json:"may_have_orphan,omitempty"`
+	// StaleSwitchCount is the number of switches that ended after their site had stopped being the primary.
+	StaleSwitchCount int `json:"stale_switch_count,omitempty"`
 }
 
 // IsSet is false for the zero value.
