@@ -45,7 +45,7 @@ func newCutoverCommand(global *globalOptions) *cobra.Command {
 		"how long to wait for the preconditions and repeat aborted attempts (--dry-run waits only if this is given)")
 	flags.DurationVar(&options.maxPause, "max-pause", 0,
 		"abort an attempt that pauses writes for longer (default: cutover.max_pause)")
-	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the preconditions and change nothing")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the preconditions, and try each preparation that delays no client")
 	flags.BoolVar(&options.isRehearsal, "rehearse", false,
 		"do everything except the decision, including the pause, and report its duration; the primary is unchanged")
 	flags.BoolVar(&options.shouldAbort, "abort", false, "abort the attempt in progress, unless it has committed")
@@ -116,7 +116,7 @@ func (o *cutoverOptions) checkPreconditions(
 	if command.Flags().Changed("timeout") {
 		deadline = deadline.Add(o.timeout)
 	}
-	result, refusal := operator.WaitForPreconditions(command.Context(), o.targetSite, deadline)
+	result, refusal := operator.DryRun(command.Context(), o.targetSite, deadline)
 	if refusal != nil && len(result.Blockers) == 0 {
 		return refusal
 	}

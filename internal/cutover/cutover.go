@@ -56,6 +56,8 @@ type attemptRequest struct {
 	StartTimeout time.Duration `json:"start_timeout_ns,omitempty"`
 	// RunsHooks is true if the command's configuration has hooks.
 	RunsHooks bool `json:"runs_hooks,omitempty"`
+	// ChecksInHold repeats the check of each shard that has changed, between the hold and the close.
+	ChecksInHold bool `json:"checks_in_hold,omitempty"`
 	// IsRehearsal replaces the commit by an abort.
 	IsRehearsal bool `json:"is_rehearsal,omitempty"`
 	// Promotion is set if the attempt IsPromotion.

@@ -29,6 +29,7 @@ type Driver struct {
 func NewDriver(environment *host.Environment, assess AssessFunc) (*Driver, error) {
 	driver := &Driver{environment: environment, assess: assess}
 	runAttemptEndpoint.Handle(environment.Server, driver.runAttempt)
+	dryRunEndpoint.Handle(environment.Server, driver.runDryRun)
 	waitIdleEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
 		_, err := driver.runningCount.WaitUntil(ctx, func(count int) bool { return count == 0 })
 		return rpc.Empty{}, err
@@ -52,12 +53,8 @@ func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcom
 	d.runningCount.Update(func(count *int) { *count++ })
 	defer d.runningCount.Update(func(count *int) { *count-- })
 	state, err := d.environment.Topology.Update(ctx, func(state *topology.State) error {
-		if err := d.checkShards(*state, request); err != nil {
-			return fmt.Errorf("restart node %s: %w", d.environment.Node.Name, err)
-		}
-		if !request.IsPromotion && request.RunsHooks != d.environment.Config.Cutover.HasHooks() {
-			return fmt.Errorf("only one of the command and node %s has cutover hooks in its configuration; "+
-				"give both the same file, and restart the coordinator nodes", d.environment.Node.Name)
+		if err := d.checkConfiguration(*state, request); err != nil {
+			return err
 		}
 		state.Promotion = request.Promotion
 		return state.BeginCutover(request.Cutover)
@@ -72,6 +69,17 @@ func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcom
 func (d *Driver) isServing(state topology.State) bool {
 	return state.Phase == topology.PhaseRunning &&
 		slices.Contains(coordinator.ListMemberSites(d.environment.Config, state), d.environment.Node.Site)
+}
+
+func (d *Driver) checkConfiguration(state topology.State, request attemptRequest) error {
+	if err := d.checkShards(state, request); err != nil {
+		return fmt.Errorf("restart node %s: %w", d.environment.Node.Name, err)
+	}
+	if !request.IsPromotion && request.RunsHooks != d.environment.Config.Cutover.HasHooks() {
+		return fmt.Errorf("only one of the command and node %s has cutover hooks in its configuration; "+
+			"give both the same file, and restart the coordinator nodes", d.environment.Node.Name)
+	}
+	return nil
 }
 
 // checkShards requires that the driver's configuration has the shards of the migration, and those of a promotion's plan.

@@ -56,6 +56,8 @@ type executor struct {
 	// checkedVersions are those of the sources and targets for which the conditions held.
 	checkedVersions versionsByAgent
 	hasRunPauseHook bool
+	// checksInHold is attemptRequest.ChecksInHold, and is also set if a shard keeps changing during the preparation.
+	checksInHold bool
 	// moveChannels is set by the hold. It calls the gateways once for all shards.
 	moveChannels func() error
 }
@@ -77,7 +79,7 @@ func newExecutor(
 	gateways := newGatewayGroup(environment, state, timings)
 	return &executor{
 		environment: environment, assess: assess, state: state, request: request, shards: shards, gateways: gateways,
-		timings: timings,
+		timings: timings, checksInHold: request.ChecksInHold,
 	}
 }
 
@@ -230,7 +232,10 @@ func (e *executor) holdClients(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return e.runPauseHook(groupContext) })
 	group.Go(func() error { return e.gateways.holdTransactions(groupContext) })
-	return group.Wait()
+	if err := group.Wait(); err != nil || !e.checksInHold {
+		return err
+	}
+	return e.checkChangedShards(ctx)
 }
 
 // prepareWithinTimeout keeps a slow preparation from pausing writes after the command's timeout.
@@ -264,10 +269,14 @@ func (e *executor) prepareAttempt(ctx context.Context) error {
 	// A gateway that has started meanwhile has clients, whose writes the fence would refuse.
 	gatewayContext, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
-	if err := e.gateways.prepareSessions(gatewayContext, min(e.request.MaxPause, optionalStepTimeout), true); err != nil {
+	if err := e.gateways.prepareSessions(gatewayContext, min(e.request.MaxPause, optionalStepTimeout)); err != nil {
 		return err
 	}
 	if err := e.checkVerdictLatency(ctx); err != nil {
+		return err
+	}
+	// This holds short transactions, so only the record of the hooks follows it.
+	if err := e.gateways.drainSessions(ctx, true); err != nil {
 		return err
 	}
 	return e.recordPendingHooks(ctx)
@@ -288,7 +297,7 @@ func (e *executor) prepareCluster(ctx context.Context) error {
 	}
 	optionalContext, cancelOptional := context.WithTimeout(groupContext, optionalStepTimeout)
 	defer cancelOptional()
-	group.Go(func() error { return e.gateways.prepareSessions(groupContext, optionalStepTimeout, false) })
+	group.Go(func() error { return e.gateways.prepareSessions(groupContext, optionalStepTimeout) })
 	_, err := coordinator.AcquireLeadershipEndpoint.Call(optionalContext, e.environment.Client,
 		e.environment.Node, rpc.Empty{})
 	if err != nil {

@@ -29,6 +29,7 @@ type gatewayGroup struct {
 	drainedNodes []config.Node
 	// skippedNodes are the gateways that prepareConnections has not reached.
 	skippedNodes []config.Node
+	isDryRun     bool
 }
 
 func newGatewayGroup(environment *host.Environment, state topology.State, timings *timingRecorder) *gatewayGroup {
@@ -48,11 +49,16 @@ func (g *gatewayGroup) listSkippedNames() (names []string) {
 	return names
 }
 
-// prepareSessions does all that the gateways can do ahead of the pause. Sessions that run long transactions wait from then on.
-func (g *gatewayGroup) prepareSessions(ctx context.Context, probeTimeout time.Duration, precedesHold bool) error {
+// prepareSessions does all that the gateways can do ahead of the pause. Long transactions and DDL wait from then on.
+func (g *gatewayGroup) prepareSessions(ctx context.Context, probeTimeout time.Duration) error {
 	if err := g.prepareConnections(ctx, probeTimeout); err != nil {
 		return err
 	}
+	return g.drainSessions(ctx, false)
+}
+
+// drainSessions takes gateway.DrainRequest.PrecedesHold.
+func (g *gatewayGroup) drainSessions(ctx context.Context, precedesHold bool) error {
 	request := gateway.DrainRequest{Attempt: g.state.Cutover.Attempt, MaxPause: g.state.Cutover.MaxPause, PrecedesHold: precedesHold}
 	for _, result := range gateway.DrainEndpoint.CallAll(ctx, g.environment.Client, g.drainedNodes, request) {
 		// A gateway that does not answer is left to the hold.
@@ -69,6 +75,7 @@ func (g *gatewayGroup) prepareSessions(ctx context.Context, probeTimeout time.Du
 func (g *gatewayGroup) prepareConnections(ctx context.Context, probeTimeout time.Duration) error {
 	request := gateway.PrepareRequest{
 		Attempt: g.state.Cutover.Attempt, TargetSite: g.state.Cutover.TargetSite, MaxPause: g.state.Cutover.MaxPause,
+		IsDryRun: g.isDryRun,
 	}
 	nodes, err := g.takeReachableNodes(ctx, probeTimeout)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,9 @@ type Operator struct {
 	ReportProgress func(message string)
 	// Rehearses makes CutOver succeed with an attempt that is aborted in place of its commit.
 	Rehearses bool
+
+	// hasSeenChange is set once a change of a copy during an attempt has aborted it.
+	hasSeenChange bool
 }
 
 // CutOver repeats attempts until targetSite is the primary, beginning none after deadline.
@@ -70,6 +74,7 @@ func (o *Operator) CutOver(ctx context.Context, targetSite string, deadline time
 			outcome.PrimarySite == targetSite || o.Rehearses && outcome.IsCompleteRehearsal() {
 			return outcome, err
 		}
+		o.hasSeenChange = o.hasSeenChange || strings.Contains(outcome.AbortReason, changedDuringAttempt)
 		message := outcome.describeAbort()
 		if ctx.Err() != nil || time.Until(deadline) < backoff.GetDelay() || !outcome.permitsRetry() {
 			return outcome, rpc.Errorf(rpc.CodeRefused, "%s", message)
@@ -105,14 +110,9 @@ func (o *Operator) requestAttempt(
 	ctx, completionContext context.Context, state topology.State, targetSite string, deadline time.Time,
 ) (Outcome, error) {
 	driver := o.chooseDriver(ctx, state, targetSite)
-	site, _ := o.Config.FindSite(targetSite)
-	request := attemptRequest{Epoch: state.Epoch, TargetDurability: site.Durability, Cutover: topology.Cutover{
-		Attempt: state.Cutover.Attempt + 1, TargetSite: targetSite, DriverNode: driver.Name,
-		MaxPause: o.Config.Cutover.MaxPause,
-		Actor:    audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
-	}}
+	request := o.newRequest(state, targetSite, driver)
 	request.StartTimeout, request.IsRehearsal = max(time.Until(deadline), minStartTimeout), o.Rehearses
-	request.RunsHooks = o.Config.Cutover.HasHooks()
+	request.ChecksInHold = o.hasSeenChange
 	verb := "switching"
 	if o.Rehearses {
 		verb = "rehearsing a switch"
@@ -120,6 +120,17 @@ func (o *Operator) requestAttempt(
 	o.ReportProgress(fmt.Sprintf("attempt %d: %s from %s to %s, pausing writes for at most %s",
 		request.Attempt, verb, state.PrimarySite, targetSite, request.MaxPause))
 	return o.submitAttempt(ctx, completionContext, driver, request, deadline)
+}
+
+func (o *Operator) newRequest(state topology.State, targetSite string, driver config.Node) attemptRequest {
+	site, _ := o.Config.FindSite(targetSite)
+	return attemptRequest{
+		Epoch: state.Epoch, TargetDurability: site.Durability, RunsHooks: o.Config.Cutover.HasHooks(),
+		Cutover: topology.Cutover{
+			Attempt: state.Cutover.Attempt + 1, TargetSite: targetSite, DriverNode: driver.Name, MaxPause: o.Config.Cutover.MaxPause,
+			Actor: audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,
+		},
+	}
 }
 
 // submitAttempt returns the decision on the attempt, also if the driver is lost.

@@ -34,7 +34,7 @@ var promptKinds = []readiness.Kind{
 // mayBeTransient reports whether a busy shard can have condition for a moment, as after DDL or a large transaction.
 func mayBeTransient(condition readiness.Condition) bool {
 	return condition.Shard != "" && slices.Contains([]readiness.Kind{
-		readiness.KindCopy, readiness.KindTransaction, readiness.KindSchema, readiness.KindRole,
+		readiness.KindCluster, readiness.KindCopy, readiness.KindTransaction, readiness.KindSchema, readiness.KindRole,
 	}, condition.Kind)
 }
 
@@ -56,7 +56,20 @@ func (r readyTimes) filterConditions(shards []config.Shard, conditions []readine
 }
 
 // checkHistory has the readyTimes of the two stages of checkPreconditions.
-type checkHistory struct{ prompt, refreshed readyTimes }
+type checkHistory struct {
+	prompt, refreshed readyTimes
+	// previous has the conditions of the latest second stage, or is nil.
+	previous []readiness.Condition
+}
+
+// omitSchemaInTransit omits each difference of the schema that the previous check lacked. Frequent DDL always leaves some.
+func (h *checkHistory) omitSchemaInTransit(conditions []readiness.Condition) []readiness.Condition {
+	previous := h.previous
+	h.previous = append([]readiness.Condition{}, conditions...)
+	return slices.DeleteFunc(conditions, func(condition readiness.Condition) bool {
+		return condition.Kind == readiness.KindSchema && previous != nil && !slices.Contains(previous, condition)
+	})
+}
 
 // Readiness is the result of checking the preconditions.
 type Readiness struct {
@@ -76,7 +89,7 @@ func (o *Operator) WaitForPreconditions(ctx context.Context, targetSite string, 
 		return Readiness{}, err
 	}
 	var lastCauses string
-	history := checkHistory{readyTimes{}, readyTimes{}}
+	history := &checkHistory{prompt: readyTimes{}, refreshed: readyTimes{}}
 	for lastReportTime := (time.Time{}); ; {
 		state, conditions, delay := o.checkPreconditions(ctx, targetSite, history)
 		blockers := readiness.FormatLines(conditions)
@@ -127,7 +140,7 @@ func formatBlockers(blockers []string) string {
 // checkPreconditions returns the current state, why targetSite cannot become its primary now, and the least delay
 // before the next check. It makes the agents query their databases unless a condition blocks that this cannot remove.
 func (o *Operator) checkPreconditions(
-	ctx context.Context, targetSite string, history checkHistory,
+	ctx context.Context, targetSite string, history *checkHistory,
 ) (topology.State, []readiness.Condition, time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
@@ -157,7 +170,7 @@ func (o *Operator) checkPreconditions(
 	delay := checkIdleRatio * time.Since(startTime)
 	if len(conditions) == 0 {
 		conditions = readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
-		conditions = history.refreshed.filterConditions(o.Config.Shards, conditions, time.Now())
+		conditions = history.refreshed.filterConditions(o.Config.Shards, history.omitSchemaInTransit(conditions), time.Now())
 	}
 	return state, conditions, delay
 }

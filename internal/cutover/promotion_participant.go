@@ -92,6 +92,7 @@ func (p *Participant) registerPromotionEndpoints() {
 		return p.loadSequenceHistory(), nil
 	})
 	survivorEndpoint.Handle(server, p.describeSurvivor)
+	tryPreparationEndpoint.Handle(server, p.tryPreparation)
 	catchUpEndpoint.Handle(server, func(ctx context.Context, finalPosition change.Position) (catchUpResult, error) {
 		if _, err := waitForPosition(ctx, p.pool, finalPosition); err != nil {
 			return catchUpResult{}, err

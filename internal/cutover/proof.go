@@ -23,6 +23,8 @@ import (
 const (
 	// maxCheckCount bounds the repetitions of a check during which a copy changed.
 	maxCheckCount = 3
+	// changedDuringAttempt is part of each reason for an abort after which the next attempt ChecksInHold.
+	changedDuringAttempt = "changed during the attempt"
 	// transientConditionTimeout is how long an attempt repeats the check of a shard.
 	transientConditionTimeout = 5 * time.Second
 )
@@ -44,27 +46,9 @@ type versionsByAgent map[string]copyVersion
 func (e *executor) establishReadiness(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
-	results := make([]checkResult, len(e.shards))
-	group, groupContext := errgroup.WithContext(ctx)
-	for index, shard := range e.shards {
-		group.Go(func() (err error) {
-			results[index], err = e.waitUntilShardIsReady(groupContext, []config.Node{shard.source, shard.target})
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	result, err := e.assessShards(ctx)
+	if err != nil {
 		return err
-	}
-	var result Assessment
-	e.checkedVersions = versionsByAgent{}
-	for _, shardResult := range results {
-		maps.Copy(e.checkedVersions, shardResult.versions)
-		result.Servers = append(result.Servers, shardResult.Servers...)
-		for _, condition := range shardResult.AcceptedConditions {
-			if !slices.Contains(result.AcceptedConditions, condition) {
-				result.AcceptedConditions = append(result.AcceptedConditions, condition)
-			}
-		}
 	}
 	accepted := readiness.SelectForTarget(result.AcceptedConditions, e.request.TargetSite)
 	attemptContext, configuration := report.NewContext(result.Servers, accepted, e.state), e.environment.Config
@@ -73,16 +57,82 @@ func (e *executor) establishReadiness(ctx context.Context) error {
 	return report.SaveAttemptContext(ctx, e.environment.Topology, e.request.Attempt, attemptContext)
 }
 
+// assessShards also sets checkedVersions.
+func (e *executor) assessShards(ctx context.Context) (result Assessment, err error) {
+	results := make([]checkResult, len(e.shards))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, shard := range e.shards {
+		group.Go(func() (err error) {
+			results[index], err = e.waitUntilShardIsReady(groupContext, []config.Node{shard.source, shard.target})
+			if results[index].isSchemaInTransit {
+				// Without versions, the shard counts as changed in the pause.
+				results[index].versions, err = nil, nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return result, err
+	}
+	e.checkedVersions = versionsByAgent{}
+	for _, shardResult := range results {
+		maps.Copy(e.checkedVersions, shardResult.versions)
+		e.checksInHold = e.checksInHold || shardResult.isSchemaInTransit || len(shardResult.changes) > 0
+		result.Servers = append(result.Servers, shardResult.Servers...)
+		for _, condition := range shardResult.AcceptedConditions {
+			if !slices.Contains(result.AcceptedConditions, condition) {
+				result.AcceptedConditions = append(result.AcceptedConditions, condition)
+			}
+		}
+	}
+	return result, nil
+}
+
 // waitUntilShardIsReady lets each shard pass at its own time, because many busy ones are never all ready at once.
 func (e *executor) waitUntilShardIsReady(ctx context.Context, agents []config.Node) (checkResult, error) {
+	var history checkHistory
 	for deadline := time.Now().Add(transientConditionTimeout); ; {
 		result, err := e.checkUntilStable(ctx, agents, nil)
-		if len(result.blockers) == 0 || time.Now().After(deadline) ||
+		result.isSchemaInTransit = len(result.blockers) > 0 && len(history.omitSchemaInTransit(slices.Clone(result.blockers))) == 0
+		if len(result.blockers) == 0 || result.isSchemaInTransit || time.Now().After(deadline) ||
 			slices.ContainsFunc(result.blockers, func(condition readiness.Condition) bool { return !mayBeTransient(condition) }) ||
 			host.Sleep(ctx, preconditionPollInterval) != nil {
 			return result, err
 		}
 	}
+}
+
+// checkChangedShards runs while the clients are held and the fence is open. Behind a closed one, the hashers could not
+// follow the latest DDL.
+func (e *executor) checkChangedShards(ctx context.Context) error {
+	checkedVersions := make([]versionsByAgent, len(e.shards))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, shard := range e.shards {
+		group.Go(func() error {
+			agents := []config.Node{shard.source, shard.target}
+			versions, err := e.readVersions(ctx, agents[:1])
+			if err != nil || len(versions.listChanges(e.checkedVersions, agents[:1])) == 0 {
+				return err
+			}
+			err = verifyShard(ctx, e.environment.Client, shard.source)
+			for trialCount := 1; err != nil && trialCount < maxCheckCount; trialCount++ {
+				err = verifyShard(ctx, e.environment.Client, shard.source)
+			}
+			if err != nil {
+				return err
+			}
+			result, err := e.waitUntilShardIsReady(ctx, agents)
+			checkedVersions[index] = result.versions
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("the schema %s, and its new check failed: %v", changedDuringAttempt, err) //nolint:errorlint // errPauseLimit would blame the gateways.
+	}
+	for _, versions := range checkedVersions {
+		maps.Copy(e.checkedVersions, versions)
+	}
+	return nil
 }
 
 // proveShard requires, behind the closed fence, that all copies match and that the conditions still hold. They
@@ -112,7 +162,7 @@ func (e *executor) proveShard(ctx context.Context, shard *shardProgress) error {
 		err = e.recheckShard(ctx, agents)
 	}
 	if err != nil {
-		return fmt.Errorf("%s changed during the attempt, and %w", strings.Join(changes, " and "), err)
+		return fmt.Errorf("%s %s, and %w", strings.Join(changes, " and "), changedDuringAttempt, err)
 	}
 	return nil
 }
@@ -139,6 +189,8 @@ type checkResult struct {
 	changes  []string
 	// blockers are the conditions that the error of the check lists.
 	blockers []readiness.Condition
+	// isSchemaInTransit is set if they are all differences of the schema that the previous check lacked.
+	isSchemaInTransit bool
 }
 
 // checkUntilStable returns an error if a condition other than ignoredKinds blocks the attempt. It repeats the check

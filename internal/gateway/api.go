@@ -44,6 +44,8 @@ type PrepareRequest struct {
 	// MaxPause, if positive, makes the call fail with rpc.CodeRefused if a transaction has already been
 	// open for longer, unless a drain would wait for it. A hold would probably stall every client and then fail.
 	MaxPause time.Duration `json:"max_pause"`
+	// IsDryRun is set if no attempt follows.
+	IsDryRun bool `json:"is_dry_run,omitempty"`
 }
 
 // PrepareResponse tells the driver what else precedes the hold.

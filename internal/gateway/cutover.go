@@ -93,6 +93,7 @@ func (s *shard) switchRoute(state topology.State) error {
 		next.transactions.InheritBacklog(previous.transactions)
 		s.primary.route.Store(next)
 		routing.preparedRoute = nil
+		s.primary.recordsOpenings.Store(false)
 		// The held transactions may not have entered the new route's queue by the time of the release.
 		routing.queuedCount = previous.transactions.GetStatistics().WaitingCount
 	})

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -11,9 +12,9 @@ import (
 	"lagproof.dev/lagproof/internal/platform/rpc"
 )
 
-// A cutover holds in two stages. The drain holds only the sessions whose transactions would keep the hold of all
-// sessions waiting: those that run long transactions, and those that have blocked an earlier hold, as the outer one of a
-// client's two overlapping transactions does. All others continue until those transactions have ended.
+// A cutover holds in two stages. The drain holds only the transactions that would make the hold of all sessions long:
+// those of sessions that run long ones, DDL, which the pause would have to check, and those that have blocked an earlier
+// hold, as the outer one of a client's two overlapping transactions does. All others continue until those have ended.
 
 const (
 	// MaxDrainDuration is the age up to which a drain waits for a transaction of a session that runs long ones.
@@ -29,6 +30,8 @@ const (
 type drain struct {
 	attempt uint64
 	roles   roleHistories
+	// openings, unless it is empty, selects the blockers of an earlier hold in place of their sessions.
+	openings map[opening]bool
 	// precedesHold is DrainRequest.PrecedesHold.
 	precedesHold atomic.Bool
 	// lifetime ends when the held sessions may request a permit.
@@ -41,8 +44,27 @@ func (s *session) runsLongTransactionsLocked(roles roleHistories) bool {
 	return s.history.isMostlyLong() || roles[s.getRole()].isMostlyLong()
 }
 
+// holdBlockers describes the transactions that were waiting for their clients when recent holds failed.
+type holdBlockers struct {
+	// openings is never modified. It is empty if each of their sessions runs only one kind of transaction, so that
+	// the sessions identify them.
+	openings   map[opening]bool
+	recordTime time.Time
+	// failureTime is when a drain of openings last timed out, because the inner transactions have the same ones.
+	failureTime time.Time
+}
+
 func (s *session) isDrainedFirstLocked(current *drain) bool {
-	return s.runsLongTransactionsLocked(current.roles) || current.precedesHold.Load() && time.Since(s.blockedHoldTime) < evidenceLifetime
+	switch {
+	case s.runsLongTransactionsLocked(current.roles), s.opensWithSchemaChange, s.history.mostlyChangesSchema(),
+		current.roles[s.getRole()].mostlyChangesSchema():
+		return true
+	case !current.precedesHold.Load():
+		return false
+	case len(current.openings) > 0:
+		return current.openings[s.opening]
+	}
+	return time.Since(s.blockedHoldTime) < evidenceLifetime
 }
 
 // findDrainLocked returns the drain that holds the session's next transaction, or nil.
@@ -70,10 +92,11 @@ func (s *session) waitForDrainEnd() error {
 	return s.waitInterruptibly(current.lifetime)
 }
 
-// needsDrain reports whether a transaction of e has been long or has blocked a hold.
-func (e *endpoint) needsDrain() (isNeeded bool) {
+// needsDrain reports whether a transaction of e has been long, has changed the schema or has blocked a hold.
+func (e *endpoint) needsDrain() bool {
+	isNeeded := len(e.listBlockingOpenings()) > 0
 	for _, history := range e.sumRoleHistories() {
-		isNeeded = isNeeded || history.longCount > 0
+		isNeeded = isNeeded || history.longCount+history.schemaChangeCount > 0
 	}
 	for _, client := range e.listSessions() {
 		client.runLocked(func() { isNeeded = isNeeded || time.Since(client.blockedHoldTime) < evidenceLifetime })
@@ -96,7 +119,7 @@ func (s *shard) beginDrain(attempt uint64) *drain {
 	if current := s.primary.drain.Load(); current != nil && current.attempt >= attempt {
 		return current
 	}
-	created := &drain{attempt: attempt, roles: s.primary.sumRoleHistories()}
+	created := &drain{attempt: attempt, roles: s.primary.sumRoleHistories(), openings: s.primary.listBlockingOpenings()}
 	created.lifetime, created.end = context.WithTimeout(context.Background(), drainLifetime)
 	s.primary.drain.Store(created)
 	go func() {
@@ -147,14 +170,20 @@ func (e *endpoint) waitUntilDrained(ctx context.Context, current *drain, maxPaus
 	return nil
 }
 
-// abandonDrain releases the held sessions, and forgets which have blocked a hold. It returns the attempt's error.
+// abandonDrain releases the held sessions, and forgets the evidence by which it chose the blockers of a hold. It returns the attempt's error.
 func (e *endpoint) abandonDrain(current *drain, duration time.Duration) error {
 	processIDs := e.route.Load().listProcessIDs(func(client *session) bool {
 		return client.permit != nil && client.isDrainedFirstLocked(current)
 	})
 	current.end()
-	for _, client := range e.listSessions() {
-		client.runLocked(func() { client.blockedHoldTime = time.Time{} })
+	if len(current.openings) > 0 && current.precedesHold.Load() {
+		e.mutex.Lock()
+		e.blockers = holdBlockers{failureTime: time.Now()}
+		e.mutex.Unlock()
+	} else {
+		for _, client := range e.listSessions() {
+			client.runLocked(func() { client.blockedHoldTime = time.Time{} })
+		}
 	}
 	return rpc.Errorf(rpc.CodeRefused, "transactions on shard %s did not finish within %v (server process IDs %v)",
 		e.shard.name, duration.Round(time.Second), processIDs)
@@ -173,14 +202,34 @@ func (e *endpoint) getHoldTimeout(roles roleHistories, maxPause time.Duration) (
 	return timeout
 }
 
-// recordHoldBlockers makes the next drain hold the sessions that have a transaction, unless that may be a long one of a
-// session that mostly runs short ones.
+// recordHoldBlockers makes the next drain hold the open transactions' sessions or openings, unless they may be long ones
+// of a session that mostly runs short ones.
 func (e *endpoint) recordHoldBlockers() {
+	openings := e.listBlockingOpenings()
+	needsOpenings := len(openings) > 0
 	for _, client := range e.listSessions() {
 		client.runLocked(func() {
 			if client.permit != nil && client.machine.Requests.IsEmpty() && client.history.count > 0 && client.history.longCount == 0 {
-				client.blockedHoldTime = time.Now()
+				client.blockedHoldTime, openings[client.opening] = time.Now(), true
+				needsOpenings = needsOpenings || client.hasMixedOpenings
 			}
 		})
 	}
+	delete(openings, noOpening)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if needsOpenings && time.Since(e.blockers.failureTime) > evidenceLifetime {
+		e.blockers.openings, e.blockers.recordTime = openings, time.Now()
+	}
+}
+
+// listBlockingOpenings returns a new map.
+func (e *endpoint) listBlockingOpenings() map[opening]bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	openings := map[opening]bool{}
+	if time.Since(e.blockers.recordTime) < evidenceLifetime {
+		maps.Copy(openings, e.blockers.openings)
+	}
+	return openings
 }

@@ -98,3 +98,39 @@ func TestSessionThatBlockedAHoldIsDrainedFirst(t *testing.T) {
 		require.NoError(t, <-held)
 	})
 }
+
+func TestOpeningThatBlockedAHoldIsDrainedFirstOnEverySession(t *testing.T) {
+	runInBothModes(t, 4, func(t *testing.T, f *fixture) {
+		first, second := f.connectClient(), f.connectClient()
+		require.NoError(t, f.prepareAttempt(targetSite))
+		runShortTransactions(t, first)
+		executeSQL(t, first, "BEGIN; SELECT 'outer', 1")
+		require.Equal(t, rpc.CodeRefused, rpc.GetCode(f.holdAttempt(50*time.Millisecond)))
+		f.decideAttempt(topology.CutoverAborted)
+
+		drained := f.startDrain(testTimeout)
+		executeSQL(t, second, "BEGIN; SELECT 'inner' AS kind; COMMIT")
+		require.Empty(t, drained)
+		executeSQL(t, first, "COMMIT")
+		require.NoError(t, <-drained)
+		held := startSQL(second, "BEGIN; SELECT 'another outer', 22")
+		runShortTransactions(t, first)
+		require.NoError(t, f.holdAttempt(testTimeout))
+		f.decideAttempt(topology.CutoverCommitted)
+		require.NoError(t, <-held)
+	})
+}
+
+func TestDrainHoldsDDLExceptThatOfASessionWithTemporaryTables(t *testing.T) {
+	f := startFixture(t)
+	migrator, reporter := f.connectClient(), f.connectClient()
+	runShortTransactions(t, migrator)
+	require.NoError(t, <-f.startDrain(testTimeout))
+	runShortTransactions(t, migrator)
+	held := startSQL(migrator, "CREATE TABLE added AS SELECT 1 / (current_database() = 'test1')::int")
+	executeSQL(t, reporter, "CREATE TEMPORARY TABLE scratch ()")
+	executeSQL(t, reporter, "DROP TABLE scratch")
+	require.NoError(t, f.holdAttempt(testTimeout))
+	f.decideAttempt(topology.CutoverCommitted)
+	require.NoError(t, <-held, "the statement runs on the target")
+}

@@ -35,7 +35,7 @@ func (s *Service) prepareRoutes(ctx context.Context, request PrepareRequest) err
 		return rpc.Errorf(rpc.CodeInvalid, "site %q is not in the configuration of gateway %s",
 			request.TargetSite, s.env.Node.Name)
 	}
-	if state.IsDecided(request.Attempt) {
+	if state.IsDecided(request.Attempt) && !request.IsDryRun {
 		return nil
 	}
 	for _, served := range s.shards {
@@ -54,16 +54,25 @@ func (s *Service) prepareRoutes(ctx context.Context, request PrepareRequest) err
 	for _, served := range s.shards {
 		var target *route
 		served.routing.Update(func(routing *routingState) {
-			routing.preparedAttempt = max(routing.preparedAttempt, request.Attempt)
+			if !request.IsDryRun {
+				routing.preparedAttempt = max(routing.preparedAttempt, request.Attempt)
+			} else if routing.preparedAttempt >= request.Attempt {
+				return
+			}
 			target, routing.preparedAt =
 				served.prepareRouteLocked(routing, request.TargetSite, state.Epoch+1), time.Now()
+			served.primary.recordsOpenings.Store(true)
 		})
+		if target == nil {
+			tasks.Go(func() error { return rpc.Errorf(rpc.CodeRefused, "cutover attempt %d has begun", request.Attempt) })
+			continue
+		}
 		tasks.Go(func() error {
 			defer served.routing.Update(func(routing *routingState) { routing.preparedAt = time.Now() })
 			return target.describeRefusal(served.primary.prepareTarget(ctx, target))
 		})
 	}
-	if err := tasks.Wait(); err != nil || s.isPooled() {
+	if err := tasks.Wait(); err != nil || s.isPooled() || request.IsDryRun {
 		return err
 	}
 	for _, served := range s.shards {
@@ -275,6 +284,7 @@ func (s *shard) discardStaleRoute() {
 		if isStale(*routing) && !routing.preparedRoute.hasDestination(state.PrimarySite, state.Epoch) {
 			routing.preparedRoute.discard()
 			routing.preparedRoute = nil
+			s.primary.recordsOpenings.Store(false)
 		}
 	})
 }

@@ -116,6 +116,7 @@ func (s *session) handleRequestLocked(frame *wire.Frame) error {
 			return s.handleBeginFailureLocked(frame.Type, &message, err)
 		}
 	}
+	s.recordSchemaChangeLocked(&message.Summary.Effects)
 	s.isHandlingRequest = true
 	defer func() { s.isHandlingRequest = false }()
 	s.machine.Requests.IsBatchOpen = s.machine.Requests.IsBatchOpen || !s.machine.Requests.IsCopying
@@ -255,6 +256,7 @@ func (s *session) beginBatchLocked(firstType byte, summary *sqlscan.Summary) err
 		}
 		return nil
 	}
+	s.recordOpeningLocked(summary)
 	err := s.beginTransactionLocked(findPurpose(firstType, summary, s.reader.Buffered(), s.machine.MustFailTransaction))
 	if err == nil {
 		s.machine.ApplyRejections()

@@ -107,6 +107,14 @@ type session struct {
 	// history covers the transactions of purposeTransaction. blockedHoldTime is when one last made a hold fail.
 	history         transactionHistory
 	blockedHoldTime time.Time
+	// opening and opensWithSchemaChange describe the latest transaction. hasMixedOpenings is set once the opening has
+	// differed from firstOpening, which is nil while the endpoint records none.
+	opening                                 opening
+	firstOpening                            *opening
+	opensWithSchemaChange, hasMixedOpenings bool
+	// hasCreatedTemporary keeps the session's DDL from counting. schemaChangeNumber is the transactionCount at the latest that did.
+	hasCreatedTemporary bool
+	schemaChangeNumber  uint64
 	// isHeldByDrain is set during waitForDrainEnd.
 	isHeldByDrain bool
 	// report is the server.getParameterReport value that the client knows. It is checked again if hasNewServer.

@@ -54,11 +54,14 @@ type endpoint struct {
 
 	// drain is nil outside the first stage of a hold.
 	drain atomic.Pointer[drain]
+	// recordsOpenings is set while a route is prepared.
+	recordsOpenings atomic.Bool
 
 	mutex sync.Mutex
 	// sessions holds those that have logged in.
 	sessions       map[*session]bool
 	endedHistories roleHistories
+	blockers       holdBlockers
 }
 
 // shard holds the endpoints of one shard.

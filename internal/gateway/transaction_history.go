@@ -3,6 +3,8 @@ package gateway
 import (
 	"maps"
 	"time"
+
+	"lagproof.dev/lagproof/internal/gateway/sqlscan"
 )
 
 const (
@@ -11,13 +13,15 @@ const (
 	// A session or role runs long transactions if at least one in longShareDivisor of its ended ones was long. A
 	// connection of an application's common pool stays below that, so its short transactions never wait for a drain.
 	longShareDivisor = 4
+	// The same share of DDL counts only from minSchemaChangeCount transactions on.
+	minSchemaChangeCount = 3
 	// evidenceLifetime is how long a blocked hold and a long transaction influence later attempts.
 	evidenceLifetime = 5 * time.Minute
 )
 
 // transactionHistory summarizes the ended transactions of a session or a role.
 type transactionHistory struct {
-	count, longCount int
+	count, longCount, schemaChangeCount int
 	// longDuration is that of the longest recent transaction, which ended at longEndTime.
 	longDuration time.Duration
 	longEndTime  time.Time
@@ -32,6 +36,7 @@ func (h *transactionHistory) recordTransaction(startTime, endTime time.Time) {
 
 func (h *transactionHistory) add(other transactionHistory) {
 	h.count, h.longCount = h.count+other.count, h.longCount+other.longCount
+	h.schemaChangeCount += other.schemaChangeCount
 	if other.getRecentLongDuration() >= h.getRecentLongDuration() {
 		h.longDuration, h.longEndTime = other.longDuration, other.longEndTime
 	}
@@ -46,6 +51,19 @@ func (h transactionHistory) getRecentLongDuration() time.Duration {
 
 func (h transactionHistory) isMostlyLong() bool {
 	return h.longCount > 0 && h.longCount*longShareDivisor >= h.count
+}
+
+func (h transactionHistory) mostlyChangesSchema() bool {
+	return h.schemaChangeCount >= minSchemaChangeCount && h.schemaChangeCount*longShareDivisor >= h.count
+}
+
+// recordSchemaChangeLocked follows the admission of a message with effects.
+func (s *session) recordSchemaChangeLocked(effects *sqlscan.Effects) {
+	s.hasCreatedTemporary = s.hasCreatedTemporary || effects.CreatesTemporary
+	if effects.ChangesSchema && !s.hasCreatedTemporary && s.schemaChangeNumber != s.transactionCount {
+		s.schemaChangeNumber = s.transactionCount
+		s.history.schemaChangeCount++
+	}
 }
 
 // roleHistories is keyed by role name.

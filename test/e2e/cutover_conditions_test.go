@@ -213,7 +213,9 @@ func TestLoginThatTheTargetRefusesAbortsTheAttemptBeforeThePause(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(rulesPath, append([]byte("host all clerk all reject\n"), rules...), 0o600))
 	pgtest.Exec(t, targetDSN, "SELECT pg_reload_conf()")
-	cluster.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--timeout", harness.Timeout.String())
+	harness.WaitUntil(t, "the dry run names the login", func() bool {
+		return strings.Contains(cluster.Run("cutover", "--to", "cloud-a", "--dry-run").Stderr, "cannot prepare its connections to site cloud-a")
+	})
 	require.Contains(
 		t, cluster.Run("cutover", "--to", "cloud-a", "--timeout", "0s").RequireExit(t, harness.ExitRefused).Stderr,
 		"pg_hba.conf",

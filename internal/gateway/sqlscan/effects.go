@@ -37,6 +37,8 @@ type Effects struct {
 	BlockChange BlockChange
 	// HasCommit marks COMMIT or END, and IsOnlyCommit a string that has nothing else, not even AND CHAIN.
 	HasCommit, IsOnlyCommit bool
+	// ChangesSchema marks CREATE, ALTER, DROP, GRANT and REVOKE, and CreatesTemporary replaces it for a temporary object.
+	ChangesSchema, CreatesTemporary bool
 	// IsOnlyWrite marks a string that is one statement, which begins with INSERT, UPDATE, DELETE or MERGE.
 	IsOnlyWrite bool
 }
@@ -94,7 +96,11 @@ func (e *Effects) classifyCommand(first token, rest lexer) Class {
 		return ClassCall
 	case first.isKeyword("copy"):
 		return ClassUnknown
+	case first.isKeyword("create") && control.scanTemporary(rest):
+		e.CreatesTemporary = true
+		return ClassUtility
 	default:
+		e.ChangesSchema = e.ChangesSchema || first.isKeyword("create", "alter", "drop", "grant", "revoke")
 		return ClassUtility
 	}
 }

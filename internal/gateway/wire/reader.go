@@ -197,6 +197,18 @@ func IsEndOfBatch(data []byte, allowedTypes ...byte) bool {
 	return false
 }
 
+// CutMessage splits data after its first message. ok is false if that is incomplete.
+func CutMessage(data []byte) (messageType byte, body, rest []byte, ok bool) {
+	if len(data) < HeaderSize {
+		return 0, nil, nil, false
+	}
+	size := getMessageSize(data)
+	if size < HeaderSize || size > len(data) {
+		return 0, nil, nil, false
+	}
+	return data[0], data[HeaderSize:size], data[size:], true
+}
+
 // getMessageSize returns the size, with the header, of the message that starts with header.
 func getMessageSize(header []byte) int { return int(binary.BigEndian.Uint32(header[1:])) + 1 }
 
