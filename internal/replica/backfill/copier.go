@@ -33,7 +33,6 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/replica/maintenance"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -193,7 +192,7 @@ func (c *Copier) restoreSchema(ctx context.Context) error {
 		return err
 	}
 	c.logClient.Acknowledge(changelog.ConsumerApplier, start.Position)
-	if err := c.waitForOpenTransactions(ctx, start.Snapshot); err != nil {
+	if err := c.waitForLoggedCommits(ctx, start.Snapshot); err != nil {
 		return err
 	}
 	c.progress.setPhase(PhaseSchema)
@@ -302,18 +301,4 @@ func (c *Copier) finishTables(ctx context.Context, settled []*tableState, isLoad
 		signatures[table.definition.OID] = table.signature
 	}
 	return c.finisher.AddExactTables(ctx, c.conn, signatures)
-}
-
-// waitForOpenTransactions returns once the transactions that are in progress in start have ended.
-func (c *Copier) waitForOpenTransactions(ctx context.Context, start snapshot.Snapshot) (err error) {
-	backoff := host.Backoff{Min: minSnapshotPollInterval, Max: maxSnapshotPollInterval}
-	for current := start; current.XMin < start.XMax; {
-		if err := backoff.Sleep(ctx); err != nil {
-			return err
-		}
-		if current, err = snapshotEndpoint.Call(ctx, c.env.Client, c.donor, rpc.Empty{}); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -117,8 +117,8 @@ func NewDonor(
 		return nil, err
 	}
 	barrierEndpoint.Handle(env.Server, d.emitBarrier)
-	snapshotEndpoint.Handle(env.Server, func(ctx context.Context, _ rpc.Empty) (snapshot.Snapshot, error) {
-		return snapshot.ReadCurrent(ctx, controlPool)
+	committingEndpoint.Handle(env.Server, func(ctx context.Context, xids []uint64) ([]uint64, error) {
+		return listPossibleCommits(ctx, controlPool, xids)
 	})
 	exportEndpoint.Handle(env.Server, d.handleExport)
 	leaseEndpoint.Handle(env.Server, d.handleLease)

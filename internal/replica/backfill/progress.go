@@ -16,7 +16,7 @@ type Phase string
 
 // Phases. The log is also applied in PhaseRows. PhaseLog follows an interruption, DDL and the last row.
 const (
-	// PhaseWaiting lasts until the transactions that were open on the primary at the start have ended.
+	// PhaseWaiting lasts until the commits that precede the start position are visible on the primary.
 	PhaseWaiting Phase = "waiting_for_transactions"
 	PhaseSchema  Phase = "restoring_schema"
 	PhaseRows    Phase = "copying_rows"

@@ -17,10 +17,9 @@ import (
 
 // The endpoints of a Donor.
 const (
-	barrierEndpoint  rpc.Endpoint[barrierRequest, barrier]         = "/backfill/barrier"
-	snapshotEndpoint rpc.Endpoint[rpc.Empty, snapshot.Snapshot]    = "/backfill/snapshot"
-	exportEndpoint   rpc.Endpoint[exportRequest, exportedSnapshot] = "/backfill/export"
-	leaseEndpoint    rpc.Endpoint[leaseRequest, rpc.Empty]         = "/backfill/lease"
+	barrierEndpoint rpc.Endpoint[barrierRequest, barrier]         = "/backfill/barrier"
+	exportEndpoint  rpc.Endpoint[exportRequest, exportedSnapshot] = "/backfill/export"
+	leaseEndpoint   rpc.Endpoint[leaseRequest, rpc.Empty]         = "/backfill/lease"
 	// readEndpoint sends a readHeader, then zstd blocks of row data.
 	readEndpoint rpc.StreamEndpoint[readRequest] = "/backfill/read"
 )
