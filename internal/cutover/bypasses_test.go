@@ -9,6 +9,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/replica/undecoded"
 	"lagproof.dev/lagproof/internal/schema/fence"
 )
 
@@ -22,7 +23,7 @@ func TestSourceDoesNotVoteWithAPreparedTransactionOrASubscription(t *testing.T) 
 	recordVote := func(timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		_, err := (&Participant{Resolver: &Resolver{pool: pool}}).recordVote(ctx, voteRequest{})
+		_, err := (&Participant{Resolver: &Resolver{pool: pool}, undecoded: &undecoded.Service{}}).recordVote(ctx, voteRequest{})
 		return err
 	}
 	pgtest.Exec(t, dsn, "CREATE SUBSCRIPTION feed CONNECTION 'host=/nonexistent' PUBLICATION feed WITH (connect = false)")

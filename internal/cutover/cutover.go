@@ -15,6 +15,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/replica/undecoded"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -69,10 +70,13 @@ type closeResponse struct {
 	FinalPosition change.Position `json:"FinalPosition"`
 	// Sequences is a compressed []catalog.Sequence, so that a thousand fit into TCP's initial window.
 	Sequences []byte `json:"Sequences"`
-	// LogDuration and SequencesDuration are concurrent, and follow FenceDuration.
+	// UndecodedSums covers the large objects and the unlogged tables.
+	UndecodedSums undecoded.Sums `json:"UndecodedSums,omitempty"`
+	// LogDuration, SequencesDuration and UndecodedDuration are concurrent, and follow FenceDuration.
 	FenceDuration     time.Duration `json:"FenceDuration"`
 	LogDuration       time.Duration `json:"LogDuration"`
 	SequencesDuration time.Duration `json:"SequencesDuration"`
+	UndecodedDuration time.Duration `json:"UndecodedDuration"`
 }
 
 type readyRequest struct {
@@ -82,9 +86,10 @@ type readyRequest struct {
 
 type readyResponse struct {
 	LogEnd fence.LogEnd `json:"LogEnd"`
-	// ApplyDuration is the wait for the final position, which FenceDuration follows.
-	ApplyDuration time.Duration `json:"ApplyDuration"`
-	FenceDuration time.Duration `json:"FenceDuration"`
+	// ApplyDuration is the wait for the final position, which the others follow.
+	ApplyDuration     time.Duration `json:"ApplyDuration"`
+	UndecodedDuration time.Duration `json:"UndecodedDuration"`
+	FenceDuration     time.Duration `json:"FenceDuration"`
 }
 
 // resolution is a state of the fence to which the topology at Revision has been applied.

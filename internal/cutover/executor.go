@@ -193,11 +193,13 @@ func (e *executor) executeCommand(ctx context.Context, command protocol.Command,
 		e.timings.addDuration("close_fence", subject, shard.closed.FenceDuration)
 		e.timings.addDuration("close_log", subject, shard.closed.LogDuration)
 		e.timings.addDuration("close_sequences", subject, shard.closed.SequencesDuration)
+		e.timings.addDuration("close_undecoded", subject, shard.closed.UndecodedDuration)
 	case protocol.ActionMatch:
 		err = e.proveShard(ctx, shard)
 	case protocol.ActionReady:
 		shard.ready, err = readyEndpoint.Call(ctx, client, shard.target, readyRequest{e.request, shard.closed})
 		e.timings.addDuration("ready_apply", subject, shard.ready.ApplyDuration)
+		e.timings.addDuration("ready_undecoded", subject, shard.ready.UndecodedDuration)
 		e.timings.addDuration("ready_fence", subject, shard.ready.FenceDuration)
 	case protocol.ActionVote:
 		_, err = voteEndpoint.Call(ctx, client, shard.source, voteRequest{e.request, shard.ready.LogEnd})

@@ -188,7 +188,7 @@ func (i *inspector) readProfile(ctx context.Context) (observable.Profile, error)
 }
 
 func (i *inspector) readVersion(ctx context.Context) (version copyVersion, err error) {
-	if version.State, err = catalog.ReadStateVersion(ctx, i.querier, i.environment.Config.Schema.Exclude); err == nil {
+	if version.State, err = catalog.ReadStateVersion(ctx, i.querier); err == nil {
 		version.Profile, err = i.reader.ReadVersion(ctx)
 	}
 	return version, err

@@ -19,6 +19,8 @@ import (
 	"lagproof.dev/lagproof/internal/platform/compressed"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
+	"lagproof.dev/lagproof/internal/platform/throttle"
+	"lagproof.dev/lagproof/internal/replica/undecoded"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
@@ -38,6 +40,7 @@ type Participant struct {
 	logClient *changelog.Client
 	inspector *inspector
 	slotMover *slotMover
+	undecoded *undecoded.Service
 	status    host.Watched[Status]
 	// warmUpMutex keeps two calls of warmSessions from each holding a part of the pool.
 	warmUpMutex sync.Mutex
@@ -55,7 +58,7 @@ type Participant struct {
 }
 
 // NewParticipant registers the participant's endpoints.
-func NewParticipant(environment *host.Environment, logClient *changelog.Client) (*Participant, error) {
+func NewParticipant(environment *host.Environment, logClient *changelog.Client, governor *throttle.Governor) (*Participant, error) {
 	resolver, err := newResolver(environment, resolverAgent)
 	if err != nil {
 		return nil, err
@@ -65,8 +68,14 @@ func NewParticipant(environment *host.Environment, logClient *changelog.Client) 
 		return nil, err
 	}
 	participant := &Participant{Resolver: resolver, logClient: logClient, inspector: inspector, slotMover: newSlotMover(resolver)}
+	if participant.undecoded, err = undecoded.New(environment, resolver.pool, governor.WaitForBytes); err != nil {
+		return nil, err
+	}
 	checkEndpoint.Handle(environment.Server, func(ctx context.Context, _ rpc.Empty) (Status, error) {
+		var checks sync.WaitGroup
+		checks.Go(func() { participant.undecoded.CheckCopy(ctx) })
 		inspector.inspectCopy(ctx, true)
+		checks.Wait()
 		participant.refreshStatus(ctx)
 		return participant.GetStatus(), nil
 	})
@@ -92,6 +101,7 @@ func (p *Participant) Run(ctx context.Context) error {
 		}
 	}()
 	group.Go(func() { p.inspector.run(ctx) })
+	group.Go(func() { p.undecoded.Run(ctx) })
 	group.Go(func() {
 		p.repeatUnlessStopped(ctx, "refresh the cutover status", func(ctx context.Context) error {
 			if p.refreshStatus(ctx).IsDatabaseDown {
@@ -157,7 +167,7 @@ func (p *Participant) warmSessions(ctx context.Context) error {
 		}
 		sessions = append(sessions, session)
 		_, positionError := control.ReadPosition(ctx, session)
-		_, versionError := catalog.ReadStateVersion(ctx, session, p.environment.Config.Schema.Exclude)
+		_, versionError := catalog.ReadStateVersion(ctx, session)
 		if err := errors.Join(positionError, versionError, fence.WarmUp(ctx, session)); err != nil {
 			return err
 		}
@@ -218,6 +228,12 @@ func (p *Participant) closeSource(ctx context.Context, request attemptRequest) (
 			return err
 		})
 	})
+	group.Go(func() error {
+		return measureDuration(&response.UndecodedDuration, func() (err error) {
+			response.UndecodedSums, err = p.undecoded.Seal(ctx, request.Attempt)
+			return err
+		})
+	})
 	err = group.Wait()
 	return response, err
 }
@@ -232,6 +248,12 @@ func (p *Participant) markTargetReady(ctx context.Context, request readyRequest)
 	err = measureDuration(&response.ApplyDuration, func() (err error) {
 		response.LogEnd, err = waitForPosition(ctx, p.pool, request.Source.FinalPosition)
 		return err
+	})
+	if err != nil {
+		return response, err
+	}
+	err = measureDuration(&response.UndecodedDuration, func() error {
+		return p.undecoded.Prove(ctx, request.Attempt, request.Source.UndecodedSums)
 	})
 	if err != nil {
 		return response, err
@@ -259,6 +281,9 @@ func (p *Participant) recordVote(ctx context.Context, request voteRequest) (rpc.
 	}
 	confirmSequences, err := p.waitUntilSequencesStopped(request.Attempt)
 	if err != nil {
+		return rpc.Empty{}, err
+	}
+	if err := p.undecoded.CheckSeal(ctx, request.Attempt); err != nil {
 		return rpc.Empty{}, err
 	}
 	return rpc.Empty{}, p.applyTransition(ctx, fence.Transition{

@@ -24,7 +24,8 @@ var uncheckedConditions = []string{
 	"roles, passwords and database settings that changed since the target last received them",
 	"schema objects other than tables, such as functions, views, indexes and grants",
 	"server settings, locale and collation versions",
-	"large objects, unlogged tables and the rows of materialized views, which the log does not carry",
+	"the last changes of large objects and unlogged tables, which follow outside the log with the delay in lagproof status",
+	"the rows of materialized views, which the log does not carry",
 	"other consumers' replication slots, and clients that bypass the gateways",
 }
 

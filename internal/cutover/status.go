@@ -12,6 +12,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/replica/undecoded"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/schema/observable"
@@ -50,6 +51,8 @@ type Status struct {
 	// Omissions is the data of a primary that no verdict covers.
 	Omissions []observable.Omission `json:"omissions,omitempty"`
 	Warnings  []string              `json:"warnings,omitempty"`
+	// Undecoded describes the large objects and the unlogged tables. Conditions includes its conditions.
+	Undecoded undecoded.Status `json:"undecoded,omitzero"`
 }
 
 // ListConditions implements readiness.Source.
@@ -113,6 +116,8 @@ func (p *Participant) GetStatus() Status {
 	inspected := p.inspector.getInspection()
 	status.Fence, status.Server, status.Conditions = latest.Fence, inspected.server, inspected.conditions
 	status.Omissions, status.Warnings = inspected.omissions, p.slotMover.listEndedSlots()
+	status.Undecoded = p.undecoded.GetStatus()
+	status.Conditions = slices.Concat(status.Conditions, status.Undecoded.ListConditions())
 	return status
 }
 

@@ -123,7 +123,9 @@ func (s *serviceSet) addAgent() {
 	addService(s, func(environment *host.Environment) (*backfill.Donor, error) {
 		return backfill.NewDonor(environment, logClient, governor, scrubService, backfill.DefaultStandbyTimeouts)
 	})
-	participant := addService(s, withArgument(cutover.NewParticipant, logClient))
+	participant := addService(s, func(environment *host.Environment) (*cutover.Participant, error) {
+		return cutover.NewParticipant(environment, logClient, governor)
+	})
 	verifyService := addService(s, func(environment *host.Environment) (*verify.Service, error) {
 		return verify.New(environment, logClient, hasherService, replicaService)
 	})

@@ -2,8 +2,19 @@
 WITH RECURSIVE this_database AS (
     SELECT tableoid, * FROM pg_database WHERE datname = current_database()
 ), role_dependency (role_oid, database_oid) AS (
-    SELECT refobjid, CASE classid WHEN 'pg_database'::regclass THEN objid ELSE dbid END
-    FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
+    -- Each large object has a row, so those are searched once for each role, and not read.
+    SELECT dependency.* FROM (SELECT oid FROM pg_database UNION ALL SELECT 0) AS database, LATERAL (
+        SELECT refobjid, CASE classid WHEN 'pg_database'::regclass THEN objid ELSE dbid END FROM (
+            SELECT * FROM pg_shdepend WHERE dbid = database.oid AND classid < 'pg_largeobject'::regclass
+            UNION ALL SELECT * FROM pg_shdepend WHERE dbid = database.oid AND classid > 'pg_largeobject'::regclass OFFSET 0
+        ) AS other WHERE refclassid = 'pg_authid'::regclass
+        UNION ALL
+        SELECT oid, database.oid FROM pg_roles
+        WHERE (SELECT min(objid) FROM pg_shdepend WHERE dbid = database.oid AND classid = 'pg_largeobject'::regclass) IS NOT NULL AND (
+            SELECT true FROM pg_shdepend
+            WHERE refclassid = 'pg_authid'::regclass AND refobjid BETWEEN pg_roles.oid AND pg_roles.oid AND dbid::int8 = database.oid::int8
+            ORDER BY refobjid LIMIT 1)
+    ) AS dependency
 ), privileged_role (role_oid) AS (
     SELECT role_oid FROM role_dependency JOIN this_database ON oid = database_oid
     UNION SELECT unnest('{pg_read_all_data,pg_write_all_data}'::regrole[])

@@ -13,7 +13,6 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
-	"lagproof.dev/lagproof/internal/schema/preflight"
 )
 
 // refreshStatus synchronizes the roles of a replica, compares its schema with the primary's, and stores the status.
@@ -122,14 +121,7 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 			"or delete row %d of lagproof.ddl_failure", failure.Tag, strings.Join(failure.Objects, ", "), failure.Error,
 			failure.ID))
 	}
-	if !s.isPrimary() {
-		return truncateBlockers(blockers), nil
-	}
-	findings, err := preflight.FindUnreplicatedData(ctx, connection, s.environment.Config.Schema.Exclude)
-	for _, finding := range findings {
-		blockers = append(blockers, finding.String())
-	}
-	return truncateBlockers(blockers), err
+	return truncateBlockers(blockers), nil
 }
 
 // uncapturedTablesSQL lists the tables whose creation should have been captured, but which have no fence and no

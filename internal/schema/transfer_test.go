@@ -113,8 +113,5 @@ func TestUncapturedDifferencesBlockCutover(t *testing.T) {
 	require.Contains(t, targetBlockers[3], "index public.stricter exists only on this copy")
 	require.Contains(t, targetBlockers[0], "index public.hidden is missing")
 	require.Contains(t, targetBlockers[2], "reader:INSERT")
-	sourceBlockers := callEndpoint(t, m.source, schema.CheckCutoverEndpoint).ListBlockers()
-	require.Len(t, sourceBlockers, 2)
-	require.Contains(t, sourceBlockers[0], "public.cache is unlogged")
-	require.Contains(t, sourceBlockers[1], "large objects")
+	require.Empty(t, callEndpoint(t, m.source, schema.CheckCutoverEndpoint).ListBlockers())
 }

@@ -81,9 +81,10 @@ FROM pg_sequence JOIN (
 JOIN pg_attribute ON (attrelid, attnum) = (table_oid, column_number) AND atttypid = ANY ('{int2,int4,int8}'::regtype[])
 JOIN pg_class ON oid = attrelid AND relkind IN ('r', 'p') AND relpersistence <> 't'
 WHERE to_regproc('lagproof.release_sequences') IS NULL AND (SELECT mode FROM lagproof.fence) = 'replica' \gexec
--- Quarantined rows and the changes that a promotion left out move to a schema of their own.
+SELECT format('SELECT %s()', name) FROM to_regproc('lagproof.release_large_objects') AS name WHERE name IS NOT NULL \gexec
+-- Quarantined rows, replaced large objects and the changes that a promotion left out move to a schema of their own.
 SELECT format('CREATE SCHEMA IF NOT EXISTS %I; ALTER TABLE %s SET SCHEMA %1$I', to_char(now(), '"quarantine_"YYYYMMDD_HH24MISS'), name)
-FROM unnest(ARRAY[to_regclass('lagproof.quarantine'), to_regclass('lagproof.lost_change')]) AS name
+FROM unnest(ARRAY[to_regclass('lagproof.quarantine'), to_regclass('lagproof.replaced_large_object'), to_regclass('lagproof.lost_change')]) AS name
 WHERE query_to_xml('SELECT FROM ' || name || ' LIMIT 1', true, true, '')::text <> '' \gexec
 -- So do the tables, types and collations that the application has created in schema lagproof. psql prints each statement.
 \set ECHO queries
@@ -206,6 +207,9 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 		}
 		if err := fence.ResetReadOnly(ctx, connection); err != nil {
 			return err
+		}
+		if _, err := connection.Exec(ctx, "SELECT FROM lagproof.fence FOR UPDATE; SELECT lagproof.release_large_objects()"); err != nil {
+			return fmt.Errorf("restore the grants of the large object functions: %w", err)
 		}
 		if _, err := connection.Exec(ctx, ddl.DropTriggersSQL); err != nil {
 			return fmt.Errorf("drop the event triggers: %w", err)

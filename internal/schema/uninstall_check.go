@@ -24,6 +24,8 @@ type RemovalFacts struct {
 	Fence               *fence.State `json:"fence,omitempty"`
 	QuarantinedRowCount int64        `json:"quarantined_row_count"`
 	LostChangeCount     int64        `json:"lost_change_count,omitempty"`
+	// ReplacedObjectCount is the number of objects in lagproof.replaced_large_object.
+	ReplacedObjectCount int64 `json:"replaced_object_count,omitempty"`
 	// LostEpochs are the epochs of those changes, in order.
 	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
 	// IsIncomplete is true until the initial copy, its index builds and any resync have finished.
@@ -45,8 +47,9 @@ func readRemovalFacts(ctx context.Context, connection *pgx.Conn) (facts RemovalF
 	}
 	facts.Fence = &state
 	err = connection.QueryRow(ctx,
-		`SELECT (SELECT count(*) FROM lagproof.quarantine), count(*), array_agg(DISTINCT epoch) FROM lagproof.lost_change`,
-	).Scan(&facts.QuarantinedRowCount, &facts.LostChangeCount, &facts.LostEpochs)
+		`SELECT (SELECT count(*) FROM lagproof.quarantine), (SELECT count(*) FROM lagproof.replaced_large_object WHERE byte_offset = 0),
+			count(*), array_agg(DISTINCT epoch) FROM lagproof.lost_change`,
+	).Scan(&facts.QuarantinedRowCount, &facts.ReplacedObjectCount, &facts.LostChangeCount, &facts.LostEpochs)
 	if err != nil {
 		return facts, fmt.Errorf("count the rows of lagproof.quarantine and lagproof.lost_change: %w", err)
 	}
@@ -83,6 +86,10 @@ func (f RemovalFacts) CheckQuarantine(site string) error {
 		})
 		return rpc.Errorf(rpc.CodeRefused, "it holds %d changes that a promotion or a restore left out; save them with "+
 			"%s, and run DELETE FROM lagproof.lost_change in that database", f.LostChangeCount, commands)
+	}
+	if f.ReplacedObjectCount > 0 {
+		return rpc.Errorf(rpc.CodeRefused, "it holds %d large objects that may exist nowhere else; save them, and run "+
+			"DELETE FROM lagproof.replaced_large_object in that database", f.ReplacedObjectCount)
 	}
 	if f.QuarantinedRowCount == 0 {
 		return nil

@@ -82,18 +82,18 @@ func TestWhatIsNotProvedEqualBlocksUntilItIsAccepted(t *testing.T) {
 	cluster.MustRun("accept", names[0])
 	cluster.CutOver("onprem")
 
-	t.Log("no fence stops a large object or a role on the old primary")
+	t.Log("no fence stops a superuser's large object or a role on the old primary")
 	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT lo_create(7); CREATE ROLE late LOGIN")
 	harness.WaitUntil(t, "status names both changes", func() bool {
 		output := cluster.MustRun("status", "--all").Stdout
-		return strings.Contains(output, "at cloud-a: this copy holds large objects") &&
+		return strings.Contains(output, "at cloud-a: this copy held 1 large object") &&
 			strings.Contains(output, "role:late")
 	})
 	require.Contains(
 		t, cluster.Run("finish", "cloud-a", "--timeout", "10s").RequireExit(t, harness.ExitRefused).Stderr,
-		"holds large objects",
+		"large object",
 	)
-	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT lo_unlink(7)")
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "DELETE FROM lagproof.replaced_large_object")
 	require.Contains(t, cluster.MustRun("finish", "cloud-a").Stderr, "role:late")
 }
 
@@ -128,7 +128,8 @@ func waitForDryRunRefusal(t *testing.T, cluster *harness.Cluster, site, expected
 func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL: "CREATE TABLE item (id serial PRIMARY KEY); CREATE ROLE clerk; CREATE ROLE billing ROLE clerk",
+		InitSQL: `CREATE TABLE item (id serial PRIMARY KEY); CREATE UNLOGGED TABLE staging (id int);
+			CREATE ROLE clerk; CREATE ROLE billing ROLE clerk`,
 	})
 	fixture := &cutoverFixture{Cluster: cluster, t: t}
 	sourceDSN := harness.AddEpochOption(cluster.GetDSN(0, "onprem"), 1)
@@ -148,8 +149,10 @@ func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 	}
 	targetDSN := cluster.GetDSN(0, "cloud-a")
 	for _, change := range []struct{ dsn, sql, expectedText, undoSQL string }{
-		{sourceDSN, "SELECT lo_create(7)", "holds large objects", "SELECT lo_unlink(7)"},
-		{sourceDSN, "CREATE UNLOGGED TABLE staging ()", "the schema of shard0 at onprem", "DROP TABLE staging"},
+		{
+			sourceDSN, "SET lagproof.agent = on; CREATE VIEW uncaptured AS SELECT 1", "the schema of shard0 at onprem",
+			"SET lagproof.agent = on; DROP VIEW uncaptured",
+		},
 		{
 			sourceDSN, "SELECT pg_create_logical_replication_slot('late', 'pgoutput')", "slot:late",
 			"SELECT pg_drop_replication_slot('late')",
@@ -165,7 +168,9 @@ func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 		require.Contains(t, stderr, change.expectedText)
 		pgtest.Exec(t, change.dsn, change.undoSQL)
 	}
-	cutOverAround(sourceDSN, "CREATE ROLE depot LOGIN; REVOKE billing FROM clerk").RequireExit(t, harness.ExitSuccess)
+	cutOverAround(sourceDSN, `CREATE ROLE depot LOGIN; REVOKE billing FROM clerk; SELECT lo_from_bytea(7, 'late');
+		INSERT INTO staging VALUES (1)`).RequireExit(t, harness.ExitSuccess)
+	require.Equal(t, "late1", pgtest.QueryValue[string](t, targetDSN, "SELECT encode(lo_get(7), 'escape') || id FROM staging"))
 	require.True(t, pgtest.QueryValue[bool](t, targetDSN,
 		"SELECT to_regrole('depot') IS NOT NULL AND NOT pg_has_role('clerk', 'billing', 'member')"))
 }

@@ -22,7 +22,7 @@ func TestVerdictsAndReportsNameWhatTheyDoNotCover(t *testing.T) {
 	cluster.MustRun("report", "--output", reportPath)
 	for _, text := range []string{verdictText, cluster.MustRun("report", "check", reportPath).Stdout} {
 		for _, expected := range []string{
-			"unlogged tables, which are not copied: public.draft", "large objects", "schema.exclude: public.scratch",
+			"unlogged tables, which are copied outside the log and proved at a cutover: public.draft", "large objects", "schema.exclude: public.scratch",
 			"the values of sequences", "indexes without a current check at .*onprem: public.invoice_pkey",
 		} {
 			require.Regexp(t, "Not covered:? +"+expected, text)

@@ -19,10 +19,12 @@ const unreplicatedDataSQL = `
 
 func TestStartRefusesUnreplicatedDataBeforeAnyChange(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{InitSQL: unreplicatedDataSQL})
+	cluster := harness.Start(t, harness.Options{InitSQL: unreplicatedDataSQL + `
+		CREATE RULE ignore AS ON DELETE TO thumbnail DO NOTHING; ALTER TABLE thumbnail ENABLE ALWAYS RULE ignore`})
+	pgtest.Exec(t, cluster.GetDSN(0, "cloud-a"), "SELECT lo_create(7)")
 	report := cluster.Run("check").RequireExit(t, harness.ExitRefused).Stdout
 	refusal := cluster.Run("start").RequireExit(t, harness.ExitRefused).Stderr
-	for _, name := range []string{"public.thumbnail", "large objects", "public.photo.image"} {
+	for _, name := range []string{"public.thumbnail has rule ignore", "large object 7"} {
 		require.Contains(t, report, name)
 		require.Contains(t, refusal, name)
 	}
@@ -32,7 +34,7 @@ func TestStartRefusesUnreplicatedDataBeforeAnyChange(t *testing.T) {
 	}
 }
 
-func TestExcludedObjectsAreListedAndLaterOnesBlockCutover(t *testing.T) {
+func TestExcludedObjectsAreListedAndStayEmpty(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
 		InitSQL:  unreplicatedDataSQL,
@@ -45,8 +47,7 @@ func TestExcludedObjectsAreListedAndLaterOnesBlockCutover(t *testing.T) {
 	require.Contains(t, cluster.MustRun("report", "--json").Stdout, "public.thumbnail")
 	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"),
 		"SELECT count(width) + count(*) FROM thumbnail"))
-	refusal := cluster.Run("cutover", "--to", "cloud-a", "--timeout", "5s").RequireExit(t, harness.ExitRefused)
-	require.Contains(t, refusal.Stdout+refusal.Stderr, "public.upload is unlogged")
+	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetDSN(0, "cloud-a"), "SELECT count(*) FROM pg_largeobject_metadata"))
 
 	pgtest.Exec(t, gatewayDSN, "ALTER TABLE upload SET LOGGED")
 	cluster.CutOver("cloud-a")

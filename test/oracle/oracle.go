@@ -54,6 +54,29 @@ func CompareSequences(ctx context.Context, expectedDSN, actualDSN string) error 
 	return compareRelations(ctx, expectedDSN, actualDSN, "S", nil)
 }
 
+// largeObjectsSQL has one row for each privilege of a large object, with its owner, comment and content.
+const largeObjectsSQL = `
+	SELECT ROW(oid, lomowner::regrole, grantor::regrole, grantee::regrole, privilege_type, is_grantable,
+		obj_description(oid, 'pg_largeobject'), lo_get(oid))::text COLLATE "C"
+	FROM pg_largeobject_metadata LEFT JOIN aclexplode(nullif(coalesce(lomacl, acldefault('L', lomowner)), '{}')) ON true ORDER BY 1`
+
+// CompareLargeObjects returns nil if both databases have the same large objects.
+func CompareLargeObjects(ctx context.Context, expectedDSN, actualDSN string) error {
+	var connections [2]*pgx.Conn
+	for index, dsn := range []string{expectedDSN, actualDSN} {
+		connection, err := pgx.Connect(ctx, dsn)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = connection.Close(ctx) }()
+		if _, err := connection.Exec(ctx, beginSQL); err != nil {
+			return err
+		}
+		connections[index] = connection
+	}
+	return compareResults(ctx, connections[0], connections[1], largeObjectsSQL, "large objects")
+}
+
 // ReadSequences returns the state of each sequence by its name, for a database whose sequences are about to change.
 func ReadSequences(ctx context.Context, dsn string) (map[string]string, error) {
 	connection, err := pgx.Connect(ctx, dsn)
@@ -118,6 +141,10 @@ func listRelations(ctx context.Context, connection *pgx.Conn, kind string, exclu
 // compareRows reads both relations in sorted order and describes their first difference.
 func compareRows(ctx context.Context, expected, actual *pgx.Conn, relation relation) error {
 	query := fmt.Sprintf(`SELECT ROW(%s)::text COLLATE "C" FROM ONLY %s ORDER BY 1`, relation.Columns, relation.Name)
+	return compareResults(ctx, expected, actual, query, relation.Columns)
+}
+
+func compareResults(ctx context.Context, expected, actual *pgx.Conn, query, description string) error {
 	expectedRows, _ := expected.Query(ctx, query) // readRow returns the error.
 	defer expectedRows.Close()
 	actualRows, _ := actual.Query(ctx, query)
@@ -130,7 +157,7 @@ func compareRows(ctx context.Context, expected, actual *pgx.Conn, relation relat
 			return err
 		case expectedRow != actualRow:
 			return fmt.Errorf("%w: first difference in (%s): expected %.300s, actual %.300s",
-				ErrDifferent, relation.Columns, expectedRow, actualRow)
+				ErrDifferent, description, expectedRow, actualRow)
 		case expectedRow == endOfRows:
 			return nil
 		}

@@ -144,6 +144,7 @@ func (s *summarizer) checkServices(shard Shard, site string) {
 	})
 	template := readiness.Condition{Kind: readiness.KindSchema, Shard: shard.Name, Site: site, IsTargetOnly: true}
 	blockers := readiness.NewConditions(template, node.Agent.Schema.TargetBlockers...)
+	blockers = append(blockers, node.fillCopy(node.Agent.Cutover.Undecoded.ListPauseConditions(s.config.Cutover.MaxPause))...)
 	for _, condition := range append(blockers, node.listAgentConditions()...) {
 		if !condition.IsTargetOnly || !isExplained {
 			s.addConditions(condition)

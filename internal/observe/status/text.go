@@ -41,6 +41,7 @@ func (c *Cluster) WriteText(output io.Writer, isComplete bool) {
 	if omissions := observable.DescribeOmissions(c.NotCovered); omissions != nil {
 		fmt.Fprintf(output, "\nNot covered: %s\n", strings.Join(omissions, "\nNot covered: "))
 	}
+	c.writeUndecodedDelays(output)
 }
 
 func (c *Cluster) formatClientCount() string {

@@ -5,7 +5,6 @@ import (
 	_ "embed"
 	"fmt"
 
-	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
@@ -18,20 +17,16 @@ var (
 
 	schemaVersionQuery = ExpandSQL(schemaVersionSQL)
 	stateVersionQuery  = "SELECT (" + schemaVersionQuery + "), (" + accessVersionSQL +
-		`), has_table_privilege('pg_authid', 'SELECT'),
-		(SELECT concat_ws(' ', count(*), sum(oid::int8)) FROM pg_largeobject_metadata WHERE NOT $1)`
+		`), has_table_privilege('pg_authid', 'SELECT')`
 )
 
 // passwordVersionQuery hashes the row versions, so that the result says nothing about a password.
 const passwordVersionQuery = "SELECT concat(' ', sum(hashtext(xmin::text))) FROM pg_authid"
 
-var largeObjectTable = change.TableName{Schema: "pg_catalog", Table: "pg_largeobject"}
-
 // The parts of a StateVersion, as ListChanges names them.
 const (
-	PartSchema       = "the schema"
-	PartAccess       = "a role or a property of the database"
-	PartLargeObjects = "the set of large objects"
+	PartSchema = "the schema"
+	PartAccess = "a role or a property of the database"
 )
 
 // StateVersion identifies the state of one copy that the change log does not carry. It is comparable, and two
@@ -42,8 +37,6 @@ type StateVersion struct {
 	// Access covers roles, memberships and the database's owner, grants and settings, and passwords if they are
 	// readable.
 	Access string `json:"access" cbor:"access"`
-	// LargeObjects covers which large objects exist, unless they are excluded.
-	LargeObjects string `json:"large_objects" cbor:"large_objects"`
 }
 
 // ListChanges returns the parts that differ from earlier.
@@ -54,19 +47,15 @@ func (v StateVersion) ListChanges(earlier StateVersion) (parts []string) {
 	if v.Access != earlier.Access {
 		parts = append(parts, PartAccess)
 	}
-	if v.LargeObjects != earlier.LargeObjects {
-		parts = append(parts, PartLargeObjects)
-	}
 	return parts
 }
 
-// ReadStateVersion reads only system catalogs, and locks no table of the application. exclusions is schema.exclude.
-func ReadStateVersion(ctx context.Context, querier postgres.Querier, exclusions []string) (StateVersion, error) {
+// ReadStateVersion reads only system catalogs, and locks no table of the application.
+func ReadStateVersion(ctx context.Context, querier postgres.Querier) (StateVersion, error) {
 	var version StateVersion
 	var canReadPasswords bool
 	var passwordVersion string
-	err := querier.QueryRow(ctx, stateVersionQuery, dialect.Adapter, IsExcluded(exclusions, largeObjectTable)).
-		Scan(&version.Schema, &version.Access, &canReadPasswords, &version.LargeObjects)
+	err := querier.QueryRow(ctx, stateVersionQuery, dialect.Adapter).Scan(&version.Schema, &version.Access, &canReadPasswords)
 	if err == nil && canReadPasswords {
 		err = querier.QueryRow(ctx, passwordVersionQuery).Scan(&passwordVersion)
 	}

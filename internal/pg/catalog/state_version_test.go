@@ -56,18 +56,17 @@ func TestStateVersionNamesWhatChanged(t *testing.T) {
 	t.Parallel()
 	connection := pgtest.Connect(t, pgtest.Start(t).DSN())
 	require.NoError(t, control.Install(t.Context(), connection, control.StatePrimary))
-	listChanges := func(statement string, exclusions ...string) []string {
-		earlier, err := catalog.ReadStateVersion(t.Context(), connection, exclusions)
+	listChanges := func(statement string) []string {
+		earlier, err := catalog.ReadStateVersion(t.Context(), connection)
 		require.NoError(t, err)
 		_, err = connection.Exec(t.Context(), statement)
 		require.NoError(t, err, statement)
-		later, err := catalog.ReadStateVersion(t.Context(), connection, exclusions)
+		later, err := catalog.ReadStateVersion(t.Context(), connection)
 		require.NoError(t, err)
 		return later.ListChanges(earlier)
 	}
 	require.Equal(t, []string{catalog.PartSchema, catalog.PartAccess}, listChanges("CREATE ROLE app; CREATE ROLE team"))
 	require.Equal(t, []string{catalog.PartSchema}, listChanges("CREATE UNLOGGED TABLE cache (n int)"))
-	require.Equal(t, []string{catalog.PartLargeObjects}, listChanges("SELECT lo_create(0)"))
 	for _, statement := range []string{
 		"GRANT team TO app", "REVOKE team FROM app", "ALTER ROLE app PASSWORD 'secret'", "ALTER ROLE app LOGIN",
 		"ALTER ROLE app SET jit = off", "ALTER ROLE ALL SET jit = off", "ALTER DATABASE postgres SET jit = off",
@@ -76,6 +75,6 @@ func TestStateVersionNamesWhatChanged(t *testing.T) {
 	} {
 		require.Equal(t, []string{catalog.PartAccess}, listChanges(statement), statement)
 	}
-	require.Empty(t, listChanges("SELECT lo_create(0)", "pg_catalog.pg_largeobject"))
+	require.Empty(t, listChanges("SELECT lo_create(0)"))
 	require.Empty(t, listChanges("INSERT INTO cache VALUES (1); ALTER DATABASE template1 SET jit = off; ANALYZE"))
 }

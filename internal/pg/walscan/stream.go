@@ -163,10 +163,16 @@ func (s *Server) readTimeline(ctx context.Context, id int32, start, end change.L
 	if _, err := connection.Exec(ctx, "SET wal_sender_timeout = 0").ReadAll(); err != nil {
 		return err
 	}
+	return streamWAL(ctx, connection, id, start, end, handle)
+}
+
+func streamWAL(
+	ctx context.Context, connection *pgconn.PgConn, timelineID int32, start, end change.LSN, handle func([]byte) error,
+) error {
 	connection.Frontend().SendQuery(&pgproto3.Query{
-		String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", start, id),
+		String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", start, timelineID),
 	})
-	err = connection.Frontend().Flush()
+	err := connection.Frontend().Flush()
 	for err == nil && start < end {
 		var data []byte
 		if data, err = receiveWAL(ctx, connection, start); err == nil {

@@ -75,6 +75,8 @@ var (
 	gatewayLeasesSQL string
 	//go:embed sql/reload.sql
 	reloadSQL string
+	//go:embed sql/unlogged.sql
+	unloggedSQL string
 )
 
 // CreateTriggersSQL is the idempotent script that starts the capture of DDL. It needs the objects
@@ -95,7 +97,7 @@ func BuildInstallSQL() string {
 		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, rowSummariesSQL, generatedNamesSQL,
 		indexBuildsSQL, pendingIndexesSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL,
-		partialCopySQL, trialReplaySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL, validationSQL,
+		partialCopySQL, trialReplaySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL, validationSQL, unloggedSQL,
 	}, "\n"))
 }
 

@@ -49,6 +49,9 @@ var transitionSQL string
 //go:embed consumer_slots.sql
 var consumerSlotsSQL string
 
+//go:embed large_objects.sql
+var largeObjectsSQL string
+
 //go:embed sequences.sql
 var sequencesSQL string
 
@@ -66,7 +69,7 @@ func BuildInstallSQL(options Options) string {
 	if options.IsPrimary {
 		initialState = State{Mode: ModeOpen, Epoch: max(options.Epoch, 1)}
 	}
-	return installSQL + writeReportSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL + shortcutSQL +
+	return installSQL + writeReportSQL + guardsSQL + confirmationSQL + leaseSQL + transitionSQL + shortcutSQL + largeObjectsSQL +
 		catalog.ExpandSQL(sequencesSQL+sequenceStopperSQL+encodingSQL+consumerSlotsSQL+readOnlySQL) + fmt.Sprintf(`
 DO $$ BEGIN
     INSERT INTO lagproof.fence (mode, epoch) VALUES ('%s', %d) ON CONFLICT DO NOTHING;

@@ -28,6 +28,7 @@ BEGIN
     PERFORM setval('lagproof.accepted_epoch', 0);
     PERFORM lagproof.mark_consumer_slots(updated) WHERE updated.mode <> 'open';
     PERFORM lagproof.define_fence_mode(updated.mode) WHERE updated.mode <> 'closed';
+    PERFORM lagproof.fence_large_objects(updated.mode);
 
     IF updated.mode = 'open' THEN
         PERFORM lagproof.restore_locked_sequences() WHERE previous_mode = 'closed';

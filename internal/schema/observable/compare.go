@@ -48,11 +48,6 @@ func ListPrimaryConditions(primary Profile) (conditions []readiness.Condition) {
 func Compare(primary, replica Profile) []readiness.Condition {
 	conditions := slices.Concat(compareSettings(primary.Settings, replica.Settings),
 		compareCollations(primary, replica), compareViews(primary.Views, replica.Views), compareProtections(primary, replica))
-	if replica.HasLargeObjects && !primary.HasLargeObjects {
-		conditions = append(conditions, newCondition(readiness.KindLargeObject, "on_replica",
-			"this copy holds large objects that the primary lacks, because no fence can refuse them",
-			"move their content to the primary and unlink them here"))
-	}
 	for _, slot := range primary.ConsumerSlots {
 		if slices.Contains(replica.TakenSlotNames, slot.Name) {
 			conditions = append(conditions, newCondition(readiness.KindSlot, slot.Name,

@@ -32,8 +32,8 @@ const (
 
 var omissionDescriptions = map[OmissionKind]string{
 	OmissionExcluded:         "schema.exclude",
-	OmissionUnloggedTable:    "unlogged tables, which are not copied",
-	OmissionLargeObjects:     "large objects, which are not copied",
+	OmissionUnloggedTable:    "unlogged tables, which are copied outside the log and proved at a cutover",
+	OmissionLargeObjects:     "large objects, which are copied outside the log and proved at a cutover",
 	OmissionForeignTable:     "the rows of foreign tables",
 	OmissionMaterializedView: "the rows of materialized views, which a cutover compares",
 	OmissionSequences:        "the values of sequences, which a cutover copies",

@@ -55,11 +55,9 @@ type Profile struct {
 	// TakenSlotNames are those that a cutover to this copy cannot give to a consumer's slot.
 	TakenSlotNames []string `json:"taken_slot_names,omitempty"`
 	// Views are the populated materialized views, by qualified name.
-	Views map[string]View `json:"views"`
-	// HasLargeObjects is false if large objects are excluded.
-	HasLargeObjects bool         `json:"has_large_objects"`
-	LoginProblem    LoginProblem `json:"login_problem,omitzero"`
-	Omissions       []Omission   `json:"omissions,omitempty"`
+	Views        map[string]View `json:"views"`
+	LoginProblem LoginProblem    `json:"login_problem,omitzero"`
+	Omissions    []Omission      `json:"omissions,omitempty"`
 }
 
 // Server identifies a PostgreSQL server and the database of the copy.
@@ -151,7 +149,6 @@ func (r *Reader) ReadProfile(ctx context.Context, needsDigest func(viewName stri
 	if profile.Omissions, err = ListOmissions(ctx, r.querier, r.exclusions); err != nil {
 		return Profile{}, err
 	}
-	profile.HasLargeObjects = slices.Contains(profile.Omissions, Omission{Kind: OmissionLargeObjects})
 	if profile.TakenSlotNames, err = consumer.ListTakenNames(ctx, r.querier); err != nil {
 		return Profile{}, err
 	}

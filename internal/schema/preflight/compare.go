@@ -15,7 +15,7 @@ func Compare(source, target Facts) []Finding {
 		return slices.Concat(compareServers(source, target), compareFeatures(source, target))
 	}
 	return slices.Concat(compareServers(source, target), compareHashPartitions(source, target),
-		compareFeatures(source, target), compareVersions(source, target), compareRoles(source, target))
+		compareFeatures(source, target), compareVersions(source, target), compareRoles(source, target), compareLargeObjects(source, target))
 }
 
 func compareServers(source, target Facts) []Finding {

@@ -62,8 +62,9 @@ type Facts struct {
 	RelationCount int `json:"relation_count"`
 	LockCapacity  int `json:"lock_capacity"`
 
-	Capacity Capacity `json:"capacity"`
-	Features Features `json:"features"`
+	Capacity     Capacity         `json:"capacity"`
+	Features     Features         `json:"features"`
+	LargeObjects LargeObjectFacts `json:"large_objects"`
 
 	// WALKeepBytes is the wal_keep_size after a failover, or nil if no failover loses the slots.
 	WALKeepBytes *int64 `json:"wal_keep_bytes,omitempty"`

@@ -71,8 +71,6 @@ var (
 	serverSQL string
 	//go:embed sql/source.sql
 	sourceSQL string
-	//go:embed sql/unreplicated.sql
-	unreplicatedSQL string
 )
 
 // Inspect examines one database in a read-only transaction. Compare adds the findings that involve two.
@@ -96,7 +94,7 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 	checks := []func(context.Context, postgres.Querier, Options, Facts) ([]Finding, error){checkServer, checkTarget}
 	if options.IsPrimary {
 		checks = append(checks[:1], checkSource, checkTables, checkEncoding, checkRowSizes,
-			checkExclusions, checkPgDump)
+			checkUnloggedTables, checkExclusions, checkPgDump)
 	} else if options.ShouldAdopt {
 		checks = append(checks[:1], checkAdoption)
 	}
@@ -121,6 +119,9 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 	if majorVersion := report.Facts.MajorVersion; err == nil && majorVersion >= minMajorVersion && !report.Facts.IsStandby {
 		report.Profile, err = readProfile(ctx, database, connection, options)
 	}
+	if err == nil && report.Profile != nil {
+		err = inspectLargeObjects(ctx, database, connection, options, &report)
+	}
 	losesSlots := slices.ContainsFunc(report.Findings, func(finding Finding) bool {
 		return finding.Object == failoverObject
 	})
@@ -131,11 +132,6 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 		return report, fmt.Errorf("inspect the database: %w", err)
 	}
 	return report, nil
-}
-
-// FindUnreplicatedData returns the data that logical decoding omits and that exclusions does not list.
-func FindUnreplicatedData(ctx context.Context, querier postgres.Querier, exclusions []string) ([]Finding, error) {
-	return queryFindings(ctx, querier, exclusions, unreplicatedSQL)
 }
 
 func describeConnectionError(err error) Finding {
@@ -200,7 +196,7 @@ func checkTarget(ctx context.Context, querier postgres.Querier, _ Options, facts
 }
 
 func checkSource(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
-	return queryFindings(ctx, querier, options.Schema.Exclude, "("+unreplicatedSQL+") UNION ALL ("+sourceSQL+")",
+	return queryFindings(ctx, querier, options.Schema.Exclude, sourceSQL,
 		facts.IsInstalled || options.Schema.AllowAllTablesPublications, options.Schema.AllowPrivilegedFunctions)
 }
 

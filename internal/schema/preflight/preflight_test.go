@@ -72,6 +72,7 @@ func TestUnsupportedObjectsAreRefusedUnlessExcluded(t *testing.T) {
 	server, options := startSafeServer(t)
 	pgtest.Exec(t, server.DSN(), `
 		CREATE UNLOGGED TABLE "Session Cache" (id int PRIMARY KEY);
+		CREATE RULE always AS ON DELETE TO "Session Cache" DO NOTHING; ALTER TABLE "Session Cache" ENABLE ALWAYS RULE always;
 		CREATE TABLE scan (image oid);
 		INSERT INTO scan VALUES (lo_create(0));
 		CREATE TABLE audited (id int PRIMARY KEY);
@@ -89,7 +90,7 @@ func TestUnsupportedObjectsAreRefusedUnlessExcluded(t *testing.T) {
 		ALTER DOMAIN quantity ADD CONSTRAINT valid CHECK (is_valid(VALUE)) NOT VALID`)
 
 	findings := inspectDatabase(t, server.DSN(), options).Findings
-	require.ElementsMatch(t, []string{`public."Session Cache"`, "pg_catalog.pg_largeobject", "public.audited",
+	require.ElementsMatch(t, []string{`public."Session Cache"`, "public.audited",
 		"constraint valid of domain public.quantity", "event trigger audit", "public.booking"},
 		listObjects(findings, preflight.SeverityError))
 	require.Contains(t, listObjects(findings, preflight.SeverityWarning), "public.scan")

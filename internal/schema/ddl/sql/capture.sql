@@ -328,6 +328,9 @@ BEGIN
         local_flags := coalesce(
             lagproof.list_temporary_flags(coalesce(statement, lagproof.find_statement(nested_call_stack, tg_tag, has_standard_strings))), local_flags);
     END IF;
+    -- Package undecoded copies the owners, grants and comments of the primary's large objects.
+    PERFORM lagproof.check_fence() WHERE EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE lower(object_type) = 'large object')
+        AND NOT EXISTS (SELECT FROM lagproof.excluded_table WHERE qualified_name = 'pg_catalog.pg_largeobject');
     -- A subscription fires no statement trigger, so only the open primary may have an enabled one.
     IF tg_tag ~ ' SUBSCRIPTION$' THEN
         PERFORM lagproof.check_fence() FROM pg_event_trigger_ddl_commands() JOIN pg_subscription ON pg_subscription.oid = objid WHERE subenabled;

@@ -104,12 +104,17 @@ BEGIN
     ) AS expected (names) WHERE names IS NOT NULL;
 END $function$;
 
--- Lists the roles that own an object of this database ("o") or have a privilege on one ("a").
+-- Lists the roles that own an object of this database ("o") or have a privilege on one ("a"). It skips the large objects,
+-- of which there can be millions.
 CREATE OR REPLACE FUNCTION lagproof.list_role_uses()
 RETURNS TABLE (role_oid oid, role_use text) LANGUAGE sql STABLE AS $function$
     SELECT refobjid, concat(deptype, ':', pg_get_userbyid(refobjid)) FROM (
-        SELECT DISTINCT refobjid, deptype FROM pg_shdepend
-        WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND deptype IN ('o', 'a')) AS used
+        SELECT refobjid, deptype FROM pg_shdepend
+        WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND classid < 'pg_largeobject'::regclass
+        UNION
+        SELECT refobjid, deptype FROM pg_shdepend
+        WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND classid > 'pg_largeobject'::regclass
+    ) AS used WHERE deptype IN ('o', 'a')
 $function$;
 
 -- Returns payload for a second replay whose author is also a member of each role that had lost its objects or its name on

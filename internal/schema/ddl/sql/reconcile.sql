@@ -134,12 +134,12 @@ BEGIN
 END $function$;
 
 -- Returns the tables that DDL of the current transaction may have created or altered.
-CREATE OR REPLACE FUNCTION lagproof.list_altered_tables()
+CREATE OR REPLACE FUNCTION lagproof.list_altered_tables(locked_oids oid[] DEFAULT NULL)
 RETURNS SETOF oid LANGUAGE plpgsql AS $function$
 BEGIN
     RETURN QUERY SELECT oid FROM pg_class
     WHERE relkind IN ('r', 'p') AND relpersistence = 'p' AND relnamespace <> 'lagproof'::regnamespace
-      AND oid = ANY (ARRAY(SELECT unnest(lagproof.list_locked_relations())));
+      AND oid = ANY (ARRAY(SELECT unnest(coalesce(locked_oids, lagproof.list_locked_relations()))));
 END $function$;
 
 -- Reconciles the tables that a statement can have affected, and returns those that were not published before.
@@ -147,7 +147,8 @@ END $function$;
 CREATE OR REPLACE FUNCTION lagproof.reconcile_altered_tables(command_tag text)
 RETURNS oid[] LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $function$
 DECLARE
-    altered_oids oid[] := ARRAY(SELECT lagproof.list_altered_tables());
+    locked_oids oid[] := lagproof.list_locked_relations();
+    altered_oids oid[] := ARRAY(SELECT lagproof.list_altered_tables(locked_oids));
     candidate_oids oid[] := ARRAY(
         SELECT altered_oid FROM unnest(altered_oids) AS altered_oid
         WHERE command_tag ~ '^(ALTER|DROP) |TRIGGER|RULE|EXTENSION'
@@ -156,6 +157,8 @@ DECLARE
     published_oids oid[] := '{}';
 BEGIN
     PERFORM lagproof.record_alterations(altered_oids);
+    PERFORM lagproof.fence_unlogged_table(table_oid) FROM unnest(ARRAY(
+        SELECT table_oid FROM lagproof.list_unlogged_tables() AS table_oid WHERE table_oid = ANY (ARRAY(SELECT unnest(locked_oids))))) AS table_oid;
     -- pgoutput 15 keeps sending the old name of a renamed schema until a change of any publication resets its cache.
     IF command_tag = 'ALTER SCHEMA' THEN
         EXECUTE format('CREATE PUBLICATION %1$I; DROP PUBLICATION %1$I', 'lagproof_cache_reset_' || pg_backend_pid()::text);

@@ -388,6 +388,11 @@ BEGIN
                 RAISE;
             END IF;
             GET STACKED DIAGNOSTICS error_location = PG_EXCEPTION_CONTEXT;
+            IF (CASE WHEN SQLSTATE ~ '^(22|23|P0)' AND NOT has_passed_trial THEN lagproof.clear_unlogged_tables() END) THEN
+                DELETE FROM lagproof.ddl_history WHERE token = (captured ->> 'token')::uuid;
+                PERFORM lagproof.replay_ddl(captured);
+                RETURN;
+            END IF;
             -- Any other message can quote a row value.
             INSERT INTO lagproof.ddl_failure (error, payload) SELECT format('%s (SQLSTATE %s)', CASE
                 WHEN SQLSTATE ~ '{{safe_sqlstate_pattern}}' AND split_part(error_location, E'\n', 1) !~ '^(?!.* lagproof\.).*\mRAISE\M' THEN SQLERRM

@@ -89,5 +89,6 @@ RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS 
 BEGIN
     IF current_query() ~* '^\s*DROP SCHEMA (IF EXISTS )?lagproof CASCADE' THEN
         PERFORM lagproof.release_sequences() WHERE EXISTS (SELECT FROM lagproof.stopped_sequence);
+        PERFORM lagproof.release_large_objects();
     END IF;
 END $function$;

@@ -14,6 +14,8 @@ SELECT json_build_object(
             UNION
             SELECT defaclrole FROM pg_default_acl
             UNION
+            SELECT DISTINCT lomowner FROM pg_largeobject_metadata
+            UNION
             SELECT owner_oid FROM (
                 SELECT tableoid, oid, relnamespace, relowner FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'S')
                 UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc
