@@ -163,7 +163,7 @@ func (p *pass) selectRepairableRows(
 	return p.selectExplainedRows(ctx, rows)
 }
 
-// selectRows returns the rows to repair, and counts the others. schemaMismatchTable is the last table whose
+// selectRows returns the rows to repair, in the memory of rows, and counts the others. schemaMismatchTable is the last table whose
 // definition differs.
 func (p *pass) selectRows(
 	ctx context.Context, rows []ledger.DivergedRow, schemaMismatchTable *change.TableName,
@@ -172,7 +172,7 @@ func (p *pass) selectRows(
 	if err != nil {
 		return nil, err
 	}
-	var selected []ledger.DivergedRow
+	selected := rows[:0]
 	for index, row := range rows {
 		if !p.isSelected(row) {
 			continue
@@ -185,7 +185,7 @@ func (p *pass) selectRows(
 			reason = cmp.Or(restoreBlockers[index], reason)
 		}
 		if difference := row.Differences[p.site]; difference.IsResync && !p.isLocalized(row) {
-			p.unlocalizedRow = &row
+			p.unlocalizedRow = new(row)
 		}
 		if reason != "" || p.request.IsDryRun {
 			p.result.addRemainingRow(p.site, row.Table.String(), reason)
@@ -208,11 +208,14 @@ func (p *pass) isLocalized(row ledger.DivergedRow) bool {
 
 func (p *pass) newBatch(rows []ledger.DivergedRow) batch {
 	var parts batch
-	for _, row := range rows {
+	for index, row := range rows {
 		if len(parts) == 0 || parts[len(parts)-1].Table != row.Table {
 			parts = append(parts, &tableBatch{
 				Table: row.Table, acceptsUnexplained: p.policy.donorSite == p.policy.primarySite,
 			})
+			if row.Table == rows[len(rows)-1].Table {
+				parts[len(parts)-1].Items = make([]item, 0, len(rows)-index)
+			}
 		}
 		part := parts[len(parts)-1]
 		part.Items = append(part.Items, item{Key: row.Key})

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -166,6 +167,7 @@ func (p *pass) copyTableRanges(ctx context.Context, diverged ledger.DivergedTabl
 		}
 		rows, err := p.selectListedRows(ctx, diverged.Table, listing)
 		if err == nil {
+			sortByKey(rows)
 			err = p.repairRows(ctx, rows)
 		}
 		if err != nil {
@@ -183,6 +185,24 @@ func (p *pass) copyTableRanges(ctx context.Context, diverged ledger.DivergedTabl
 		p.recordBlockedTable(diverged, firstGroupIndex)
 	}
 	return ctx.Err()
+}
+
+// sortByKey gives the lookups and insertions of a batch the same pages. The length of each value precedes it, so the order of
+// the bytes is that of nonnegative integers.
+func sortByKey(rows []ledger.DivergedRow) {
+	type sortKey struct {
+		key   change.Tuple
+		index int
+	}
+	keys := make([]sortKey, len(rows))
+	for index := range rows {
+		keys[index] = sortKey{rows[index].Key, index}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int { return bytes.Compare(a.key, b.key) })
+	unsorted := slices.Clone(rows)
+	for index := range rows {
+		rows[index] = unsorted[keys[index].index]
+	}
 }
 
 func (p *pass) selectListedRows(ctx context.Context, table change.TableName, listing sliceListing) ([]ledger.DivergedRow, error) {

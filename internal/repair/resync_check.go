@@ -59,6 +59,9 @@ func (p *pass) needsEvidence(row ledger.DivergedRow) bool {
 // of the primary.
 func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRow) ([]ledger.DivergedRow, error) {
 	keysByTable, unwrittenKeys := map[change.TableName][]snapshot.Key{}, map[change.TableName]map[string]bool{}
+	if len(rows) == 0 || rows[0].Table == rows[len(rows)-1].Table && p.isIndexWitness(ctx, rows[0].Table) {
+		return rows, nil
+	}
 	for _, row := range rows {
 		if p.needsEvidence(row) {
 			keysByTable[row.Table] = append(keysByTable[row.Table], snapshot.NewKey(row.Key.AppendValues(nil)))
@@ -87,6 +90,20 @@ func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRo
 		return explained, nil
 	}
 	return explained, p.verifier.MarkUnexplained(p.site, unexplained)
+}
+
+// isIndexWitness reports whether the primary's digest index has followed table since the replica left the log.
+func (p *pass) isIndexWitness(ctx context.Context, table change.TableName) bool {
+	if !p.policy.replicas[p.site].IsInResync {
+		return false
+	}
+	start, startError := p.getResyncStart(ctx, p.site)
+	index, indexError := p.hasher.WaitForIndex(ctx)
+	if startError != nil || indexError != nil {
+		return false
+	}
+	indexed, err := index.FindTable(table)
+	return err == nil && indexed.HasFollowedWritesSince(start.Position)
 }
 
 // findUnwrittenKeys returns those of keys whose row precedes the replica's resync, unless the digest index has marked them.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -199,6 +200,9 @@ func TestGapIsSkippedWhileDDLContinues(t *testing.T) {
 		number++
 		_, err := conn.Exec(context.Background(), fmt.Sprintf(`ALTER TABLE item ADD IF NOT EXISTS name%[1]d int;
 			INSERT INTO item (id, name%[1]d) VALUES (%[1]d, 1); ALTER TABLE item RENAME name%[1]d TO name%[2]d`, number, number+1))
+		if postgres.GetSQLState(err) == pgerrcode.ObjectNotInPrerequisiteState {
+			number, err = number-1, nil // The slot was dropped during this transaction, which must be retried.
+		}
 		time.Sleep(50 * time.Millisecond)
 		return err
 	})

@@ -179,6 +179,7 @@ func TestRestoredAndWipedTargetsRecover(t *testing.T) {
 func (c *testCluster) writeWithoutCapture(sql string) {
 	c.stopLogStore()
 	pgtest.Exec(c.t, c.source.DSN(), sql)
+	pgtest.Exec(c.t, c.source.DSN(), "VACUUM FULL lagproof.marker") // The log cannot fill such a gap.
 	slotName := control.GetSlotName(control.SlotLog, c.source.env.GetOwnCopyIdentity())
 	require.NoError(c.t, capture.DropSlot(c.t.Context(), pgtest.Connect(c.t, c.source.DSN()), slotName))
 	c.stopLogStore = hosttest.Start(c.t, c.logStore.Run)

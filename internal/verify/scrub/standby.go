@@ -32,6 +32,7 @@ const (
 var (
 	errStandbyLags  = errors.New("its replay is behind")
 	errTableChanged = errors.New("the table was dropped or rewritten")
+	errPreempted    = errors.New("another table has been requested")
 )
 
 // StandbyStatus describes a physical standby that the copy's connection string lists.
@@ -136,6 +137,9 @@ type standbyScrubber struct {
 	// These belong to the goroutine of run.
 	saveTime, adoptionTime time.Time
 	roundDuration          time.Duration
+	// roundRequests were requested when the current round began, and requestCheckTime is when hasNewRequest last looked.
+	roundRequests    []digestindex.TableID
+	requestCheckTime time.Time
 
 	// mutex guards the writes of run, and the reads of other goroutines.
 	mutex sync.Mutex
@@ -223,11 +227,16 @@ func (s *standbyScrubber) runRound(ctx context.Context) {
 // as compared at the previous call, because the standby has written it since.
 func (s *standbyScrubber) adoptTables(tables []digestindex.Table) {
 	adopted := make(map[uint32]standbyTable, len(tables))
+	server, _ := s.service.server.Get()
 	for _, table := range tables {
-		record := s.tables[table.Catalog.OID]
+		record, isKnown := s.tables[table.Catalog.OID]
 		if record.FileNode != table.FileNode {
 			record = standbyTable{
 				FileNode: table.FileNode, ComparedAt: s.adoptionTime, IndexesCheckedAt: s.adoptionTime,
+			}
+			// A host that joins after a failover is the former leader, or a copy of this one. They were equal after the repair.
+			if !isKnown && !server.getComparisonTime(table).IsZero() {
+				record.CorrectionCount = table.CorrectionCount
 			}
 		}
 		record.Name = table.Catalog.Name.SQL()
@@ -239,6 +248,25 @@ func (s *standbyScrubber) adoptTables(tables []digestindex.Table) {
 func (s *standbyScrubber) isRequested(table digestindex.Table) bool {
 	record := s.tables[table.Catalog.OID]
 	return record.precedesRepair(table) || record.ComparedAt.Before(s.scheduler.getRequestTime(table.Catalog.Name))
+}
+
+func (s *standbyScrubber) listRequestedTables() (ids []digestindex.TableID) {
+	tables, _ := s.scheduler.index.GetTables()
+	for _, table := range tables {
+		if s.isRequested(table) {
+			ids = append(ids, table.ID)
+		}
+	}
+	return ids
+}
+
+// hasNewRequest reports whether a background comparison, which can take hours, must end the round.
+func (s *standbyScrubber) hasNewRequest() bool {
+	if time.Since(s.requestCheckTime) < time.Second {
+		return false
+	}
+	s.requestCheckTime = time.Now()
+	return slices.ContainsFunc(s.listRequestedTables(), func(id digestindex.TableID) bool { return !slices.Contains(s.roundRequests, id) })
 }
 
 func (s *standbyScrubber) isDue(table digestindex.Table) bool {
@@ -277,11 +305,15 @@ func (s *standbyScrubber) compareTables(ctx context.Context, tables []digestinde
 	checker := newStandbyIndexChecker(s, comparer)
 	defer checker.session.close()
 	var firstErr error
-	for _, table := range tables {
+	s.roundRequests = s.listRequestedTables()
+	isUnrequested := func(table digestindex.Table) bool { return !s.isRequested(table) }
+	for _, table := range slices.Concat(slices.DeleteFunc(slices.Clone(tables), isUnrequested), slices.DeleteFunc(tables, s.isRequested)) {
 		if !s.isDue(table) {
 			continue
 		}
-		if err := s.compareTable(ctx, checker, table); !errors.Is(err, errTableChanged) {
+		if err := s.compareTable(ctx, checker, table); errors.Is(err, errPreempted) {
+			break
+		} else if !errors.Is(err, errTableChanged) {
 			firstErr = cmp.Or(firstErr, err)
 		}
 		if leader.IsClosed() || standby.IsClosed() || errors.Is(firstErr, postgres.ErrNotStandby) {
@@ -305,7 +337,6 @@ func (s *standbyScrubber) compareTable(
 		return err
 	}
 	record := s.tables[definition.OID]
-	storeRecord := func() { s.update(func() { s.tables[definition.OID] = record }) }
 	pageCount := uint32(definition.PageCount)
 	pageSize := max(1, definition.SizeBytes/max(1, definition.PageCount))
 	chunkPageCount := uint32(max(1, backgroundChunkSize/pageSize))
@@ -318,6 +349,8 @@ func (s *standbyScrubber) compareTable(
 		}
 		if record.NextPage >= pageCount {
 			break
+		} else if !s.isRequested(table) && s.hasNewRequest() {
+			return errPreempted
 		}
 		pages := digestindex.PageRange{Start: record.NextPage, End: min(pageCount, record.NextPage+chunkPageCount)}
 		if err := s.scheduler.waitForRate(
@@ -330,11 +363,19 @@ func (s *standbyScrubber) compareTable(
 			return err
 		}
 		record.NextPage, record.DifferingRowCount = pages.End, record.DifferingRowCount+rowCount
-		storeRecord()
+		s.update(func() { s.tables[definition.OID] = record })
 		if time.Since(s.saveTime) > saveInterval {
 			_ = s.save() // The end of the round reports a lasting failure.
 		}
 	}
+	return s.finishComparison(ctx, checker, table, record)
+}
+
+// finishComparison takes the record of a comparison that has read every page.
+func (s *standbyScrubber) finishComparison(
+	ctx context.Context, checker *standbyIndexChecker, table digestindex.Table, record standbyTable,
+) (err error) {
+	comparer, definition := checker.comparer, table.Catalog
 	if err := comparer.standby.QueryRow(ctx, "SELECT "+processSQL).Scan(&record.Process); err != nil {
 		return err
 	}
@@ -346,7 +387,7 @@ func (s *standbyScrubber) compareTable(
 	}
 	record.ComparedAt, record.DamagedRowCount, record.StartedAt =
 		record.StartedAt, record.DifferingRowCount, time.Time{}
-	defer storeRecord()
+	defer s.update(func() { s.tables[definition.OID] = record })
 	if record.DamagedRowCount > 0 && record.precedesRepair(table) {
 		err := s.rewriteTable(ctx, definition.Name)
 		if err == nil {
@@ -362,6 +403,12 @@ func (s *standbyScrubber) compareTable(
 	if hasDifferences || table.DamagedCount > 0 {
 		return nil
 	}
+	// A repair does not wait for the indexes, but the scrub command does.
+	s.update(func() {
+		stored := s.tables[definition.OID]
+		stored.CorrectionCount = record.CorrectionCount
+		s.tables[definition.OID] = stored
+	})
 	return checker.checkTable(ctx, table, &record)
 }
 
