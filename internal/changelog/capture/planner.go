@@ -41,8 +41,8 @@ type planner struct {
 	*chain
 	history       sampleHistory
 	restartPoints chan struct{}
-	// restartPointLSN is the end of the WAL at the last request of a restart point.
-	restartPointLSN change.LSN
+	// restartPointSample is that of the last request of a restart point.
+	restartPointSample serverSample
 
 	nextCopyTime, nextBatchTime, lastBehindTime time.Time
 	// backlogStartLSN is where the decoder last kept up.
@@ -126,12 +126,18 @@ func (p *planner) shouldEndBatches(head *reader, current serverSample) bool {
 }
 
 func (p *planner) requestRestartPoint(tail *reader, current serverSample) {
-	isDistant := uint64(current.flushedLSN-p.restartPointLSN) >= p.tuning.restartPointDistance
-	if p.restartPointLSN == 0 {
-		p.restartPointLSN = current.flushedLSN
-	} else if tail.kind == copyBatches || isDistant && (p.options.IsReplica || p.isBehind.Load()) ||
+	previous := p.restartPointSample
+	isDistant := uint64(current.flushedLSN-previous.flushedLSN) >= p.tuning.restartPointDistance
+	// A reader that starts after a restart or a failover delivers nothing until it has read the WAL from restartLSN again.
+	// That includes a large transaction which has ended, until a later point has been confirmed.
+	shortensRestart := uint64(current.flushedLSN-current.restartLSN)/2 >= p.tuning.restartPointDistance &&
+		(isDistant || current.oldestXID != previous.oldestXID) && (p.options.IsReplica || current.maySilenceLog) &&
+		current.time.Sub(previous.time) >= p.tuning.slotAdvanceInterval
+	if previous.flushedLSN == 0 {
+		p.restartPointSample = current
+	} else if tail.kind == copyBatches || shortensRestart || isDistant && (p.options.IsReplica || p.isBehind.Load()) ||
 		p.options.IsReplica && p.ddlCount.Load() >= restartPointDDLCount {
-		p.restartPointLSN = current.flushedLSN
+		p.restartPointSample = current
 		p.ddlCount.Store(0)
 		sendSignal(p.restartPoints)
 	}

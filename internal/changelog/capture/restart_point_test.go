@@ -25,7 +25,11 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		version, ddlCount int
 		distance          uint64
-	}{"15": {15, 0, 1}, "18": {18, 0, 1}, "DDL": {15, restartPointDDLCount, math.MaxInt64}} {
+		isReplica         bool
+	}{
+		"15": {15, 0, 1, true}, "18": {18, 0, 1, true}, "DDL": {15, restartPointDDLCount, math.MaxInt64, true},
+		"primary that keeps up": {15, 0, 1, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := startSource(t, pgtest.WithVersion(testCase.version), pgtest.WithSetting("bgwriter_delay", "10s"))
@@ -35,7 +39,7 @@ func TestRestartLocationFollowsTheConfirmedOne(t *testing.T) {
 			require.NoError(t, syscall.Kill(writerPID, syscall.SIGSTOP))
 			defer func() { _ = syscall.Kill(writerPID, syscall.SIGCONT) }()
 			reader := source.startReader(t, source.start, func(stream *Stream) {
-				stream.options.IsReplica = true
+				stream.options.IsReplica = testCase.isReplica
 				stream.tuning.pollInterval, stream.tuning.restartPointDistance = 20*time.Millisecond, testCase.distance
 			})
 			_, barrier := reader.readToBarrier(t)
