@@ -96,10 +96,10 @@ func (p *plan) listMismatchesSince(ctx context.Context, before *status.Cluster) 
 	}), err
 }
 
-// listSurvivingCopies leaves out the site that a promotion has replaced.
+// listSurvivingCopies leaves out the sites that a promotion has replaced or the operator has removed.
 func (p *plan) listSurvivingCopies(cluster *status.Cluster) []databaseCopy {
 	return slices.DeleteFunc(slices.Clone(p.copies), func(database databaseCopy) bool {
-		return isPromoted(cluster) && database.site == sourceSite
+		return !hasSite(cluster, database.site)
 	})
 }
 

@@ -88,8 +88,10 @@ func waitForLostSite(ctx context.Context, p *plan) error {
 var promoteArguments = []string{"promote", "--to", targetSite, "--accept-data-loss"}
 
 // isPromoted reports whether the step promote has taken the source site out of the migration.
-func isPromoted(cluster *status.Cluster) bool {
-	return !slices.ContainsFunc(cluster.Sites, func(site status.Site) bool { return site.Name == sourceSite })
+func isPromoted(cluster *status.Cluster) bool { return !hasSite(cluster, sourceSite) }
+
+func hasSite(cluster *status.Cluster, name string) bool {
+	return slices.ContainsFunc(cluster.Sites, func(site status.Site) bool { return site.Name == name })
 }
 
 // promoteSite requires the positions of the preview. Each client host later compares them with its lost transactions.
