@@ -23,3 +23,16 @@ caused it, and the target database has bursts all day. It was never committed; i
 
 The 5.6 s arise where the minimum rate leaves 3% spare, so that a drain outlasts its 25 cycles and the queue is taken for the
 application's own. A lower tolerance was not tried: no fixed one suits a server whose spare capacity is unknown.
+
+## The detector on real servers
+
+In the [full-size test](../measurements/full-size-after-the-redesigns.md) the latency of a commit followed the standby's host, and often tripled with 400 of 563 sessions
+idle. My model had no such noise. I replayed 400 s of each of the 16 sources' running statements:
+
+| Condition for a queue | Time at the minimum rate, mean | On the seven sources whose clients waited over 1 s for under 4% of the time |
+|---|---|---|
+| The smoothed latency is 2.5 times the usual | 22% | 19% |
+| And half of the sessions are in a transaction (chosen) | 10% | 4% |
+
+With the second condition the model's longest queue grew from 0.4 to 0.51 s. Ending a drain later did not change that. Judging one cycle instead of a smoothed latency
+brought it back under 0.5 s; the replay did not include that change.
