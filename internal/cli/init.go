@@ -78,6 +78,9 @@ func newInitCommand(global *globalOptions) *cobra.Command {
 			return global.printResult(command, paths, func(output io.Writer) {
 				fmt.Fprintf(output, "Configuration:\t%s\nCertificates:\t%s\n",
 					configuration.Path, configuration.SecretsDirectory)
+				for _, shard := range configuration.Shards {
+					fmt.Fprintf(output, "Shard %s:\tdatabase %s at the gateways\n", shard.Name, shard.Database)
+				}
 				fmt.Fprintln(
 					output, "Next, run lagproof node --all on each host, then lagproof check and lagproof start.",
 				)

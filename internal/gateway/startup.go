@@ -149,9 +149,11 @@ func (s *session) sendGreeting(opened *server) error {
 }
 
 func (s *Service) findEndpoint(database string, kind endpointKind) (*endpoint, error) {
+	// The name of a shard also selects it, unless that is another shard's database.
+	isDatabase := slices.ContainsFunc(s.shards, func(candidate *shard) bool { return candidate.database == database })
 	for _, candidate := range s.shards {
 		switch {
-		case candidate.database != database:
+		case candidate.database != database && (isDatabase || candidate.name != database):
 		case kind == readEndpoint:
 			return candidate.read, nil
 		default:

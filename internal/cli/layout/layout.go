@@ -91,7 +91,7 @@ func (o Options) getSiteNames() ([]string, error) {
 
 func (o Options) newShards(sites []string) ([]config.Shard, error) {
 	shards := make([]config.Shard, len(o.Sources))
-	sitesByDatabase := map[string]string{}
+	sitesByDatabase, shardCountsByName := map[string]string{}, map[string]int{}
 	for index, dsn := range slices.Concat(o.Sources, o.Targets) {
 		site, shard := sites[index/len(shards)], &shards[index%len(shards)]
 		parsed, err := postgres.ParseConfig(postgres.Database{DSN: dsn}, "init")
@@ -106,12 +106,16 @@ func (o Options) newShards(sites []string) ([]config.Shard, error) {
 		}
 		sitesByDatabase[database] = site
 		if index < len(shards) {
-			*shard = config.Shard{Name: fmt.Sprintf("shard%d", index), Copies: map[string]string{}}
-		}
-		if index == 0 && len(shards) == 1 {
-			shard.Database = databaseName
+			*shard = config.Shard{Name: fmt.Sprintf("shard%d", index), Database: databaseName, Copies: map[string]string{}}
+			shardCountsByName[databaseName]++
 		}
 		shard.Copies[site] = dsn
+	}
+	// A gateway selects the shard by the name of the database.
+	for index, shard := range shards {
+		if shardCountsByName[shard.Database] > 1 {
+			shards[index].Database = shard.Name
+		}
 	}
 	return shards, nil
 }
