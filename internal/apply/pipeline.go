@@ -214,6 +214,11 @@ func (p *Pipeline) Append(fragment *change.Transaction) error {
 		restoreActivity()
 	case fragment.HasMore:
 		return nil
+	case p.hasUnmappableChange():
+		// The copy's definition can change only once the earlier transactions, which need the present one, have committed.
+		if err = p.Drain(); err == nil {
+			err = p.addToOpenBatch()
+		}
 	default:
 		err = p.addToOpenBatch()
 	}
@@ -259,6 +264,28 @@ func (p *Pipeline) needsExclusiveTransaction() bool {
 	}
 	return changeCount > maxTransactionBatches*p.options.Config.BatchSize ||
 		byteCount > maxTransactionBatches*int(p.options.Config.BatchBytes)
+}
+
+// hasUnmappableChange reports whether the current transaction has other columns in a table than this copy.
+func (p *Pipeline) hasUnmappableChange() bool {
+	var previous *change.Relation
+	for _, fragment := range p.fragments {
+		for index := range fragment.Changes {
+			relation := fragment.Changes[index].Relation
+			if relation == nil || relation == previous {
+				continue
+			}
+			if previous = relation; p.converter.mappings[relation] != nil {
+				continue
+			}
+			if target := p.tableCache.tables[relation.Name]; target != nil && p.options.PartialCopy == nil {
+				if _, err := p.converter.getMapping(relation, target); err != nil {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func isSchemaChange(source *change.Change) bool {

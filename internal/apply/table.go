@@ -134,9 +134,8 @@ func (c *converter) getMapping(relation *change.Relation, target *table) (*colum
 	}
 	for _, column := range relation.Columns {
 		if _, isFound := target.FindColumn(column.Name); !isFound {
-			return nil, fmt.Errorf("column %q of table %s is in the log but does not exist on this copy; "+
-				"ADD COLUMN or RENAME it here"+definitionRemedy,
-				column.Name, relation.Name)
+			return nil, fmt.Errorf("%w; run lagproof apply-definitions if the primary has added it, or ADD COLUMN or RENAME it here"+
+				definitionRemedy, &change.MissingColumnError{Table: relation.Name, Column: column.Name})
 		}
 	}
 	mapping.isSameLayout = len(relation.Columns) == len(target.columns) && slices.IsSorted(mapping.streamIndexes)

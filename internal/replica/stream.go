@@ -153,10 +153,13 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 	options.DropReleasedIndex = func(ctx context.Context, conn *pgx.Conn, index change.TableName) (bool, error) {
 		return schema.DropReleasedIndex(ctx, s.env, conn, index)
 	}
-	return apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
+	runErr := apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		defer s.startSpeculating(ctx, pipeline)()
 		return s.feedPipeline(ctx, pipeline, start)
 	})
+	missing, _ := errors.AsType[*change.MissingColumnError](runErr)
+	s.env.MissingColumn.Store(missing)
+	return runErr
 }
 
 // feedPipeline follows the log from start, and across each gap that the log has filled.

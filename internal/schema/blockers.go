@@ -124,12 +124,11 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 	return truncateBlockers(blockers), nil
 }
 
-// uncapturedTablesSQL lists the tables whose creation should have been captured, but which have no fence and no
-// publication.
+// uncapturedTablesSQL lists the tables that have no fence and no publication, and should have. $1 is true on the primary.
 const uncapturedTablesSQL = `
-	SELECT nspname, relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+	SELECT nspname, relname, ` + isDDLCapturedSQL + ` FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 	WHERE relkind = 'r' AND relpersistence = 'p' AND ` + catalog.UserSchemaCondition + `
-		AND EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('lagproof.capture_ddl'))
+		AND (` + isDDLCapturedSQL + ` OR $1 AND EXISTS (SELECT FROM lagproof.log_anchor))
 		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgname = 'lagproof_fence')
 		AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = pg_class.oid)
 	ORDER BY 1, 2`
@@ -139,10 +138,16 @@ func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.
 	if s.isPrimary() {
 		remedy = "copy it with CREATE TABLE AS if you need its rows, and remove it with DROP TABLE IF EXISTS"
 	}
-	rows, _ := connection.Query(ctx, uncapturedTablesSQL)
+	rows, _ := connection.Query(ctx, uncapturedTablesSQL, s.isPrimary())
 	var name change.TableName
-	_, err = pgx.ForEachRow(rows, []any{&name.Schema, &name.Table}, func() error {
-		if !catalog.IsExcluded(s.environment.Config.Schema.Exclude, name) {
+	var isCaptured bool
+	_, err = pgx.ForEachRow(rows, []any{&name.Schema, &name.Table, &isCaptured}, func() error {
+		switch {
+		case catalog.IsExcluded(s.environment.Config.Schema.Exclude, name):
+		case !isCaptured:
+			blockers = append(blockers, fmt.Sprintf(
+				"table %s is not replicated, because this copy has no event triggers; run lagproof apply-definitions", name))
+		default:
 			blockers = append(
 				blockers,
 				fmt.Sprintf(

@@ -208,10 +208,25 @@ const nullableColumnsScriptQuery = `
 func runPgDump(
 	ctx context.Context, program string, connection *pgx.Conn, snapshotName string, onOutput func() error,
 ) (string, error) {
+	command, err := newPgDumpCommand(ctx, program, connection, "--snapshot="+snapshotName)
+	if err != nil {
+		return "", err
+	}
+	var standardError bytes.Buffer
+	output := &notifyingWriter{onFirstWrite: sync.OnceValue(onOutput)}
+	command.Stdout, command.Stderr = output, &standardError
+	if err := command.Run(); err != nil {
+		return "", fmt.Errorf("run %s (schema.pg_dump): %w: %s", program, err, bytes.TrimSpace(standardError.Bytes()))
+	}
+	return adaptScript(output.text.String()), output.onFirstWrite()
+}
+
+// newPgDumpCommand returns the command that dumps the application's schema from the database of connection.
+func newPgDumpCommand(ctx context.Context, program string, connection *pgx.Conn, arguments ...string) (*exec.Cmd, error) {
 	connectionConfig, encoding := connection.Config(), connection.PgConn().ParameterStatus("client_encoding")
 	dsn, err := buildPgDumpDSN(connectionConfig.ConnString())
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	sessionAttributes := "primary"
 	if dialect.GetVersion(connection.PgConn()) < 14 {
@@ -220,18 +235,12 @@ func runPgDump(
 	command := exec.CommandContext(ctx, program, "--schema-only", "--encoding="+encoding,
 		"--quote-all-identifiers", "--no-password",
 		"--no-publications", "--no-subscriptions", "--no-tablespaces", "--exclude-schema="+control.SchemaName,
-		"--no-blobs",
-		"--snapshot="+snapshotName, "--dbname="+dsn)
+		"--no-blobs", "--dbname="+dsn)
+	command.Args = append(command.Args, arguments...)
 	command.Env = append(os.Environ(), "PGPASSWORD="+connectionConfig.Password, "PGTARGETSESSIONATTRS="+sessionAttributes,
 		"PGAPPNAME="+connectionConfig.RuntimeParams["application_name"],
 		"PGOPTIONS=-c standard_conforming_strings=on -c default_transaction_read_only=off -c lc_monetary=C")
-	var standardError bytes.Buffer
-	output := &notifyingWriter{onFirstWrite: sync.OnceValue(onOutput)}
-	command.Stdout, command.Stderr = output, &standardError
-	if err := command.Run(); err != nil {
-		return "", fmt.Errorf("run %s (schema.pg_dump): %w: %s", program, err, bytes.TrimSpace(standardError.Bytes()))
-	}
-	return adaptScript(output.text.String()), output.onFirstWrite()
+	return command, nil
 }
 
 // notifyingWriter collects text. onFirstWrite must return its first result again at each later call.

@@ -123,6 +123,10 @@ func New(environment *host.Environment) (*Service, error) {
 	trial := &trialRestorer{Service: s}
 	handle(s, trialDumpEndpoint, trial.createDump)
 	handle(s, TrialRestoreEndpoint, trial.restoreAndCompare)
+	handle(s, UnpublishedTablesEndpoint, s.listUnpublishedTables)
+	handleRequest(s, missingDefinitionsEndpoint, s.listMissingDefinitions)
+	handleRequest(s, ApplyDefinitionsEndpoint, s.applyDefinitions)
+	handleRequest(s, PublishTablesEndpoint, s.publishTables)
 	handle(s, referenceEndpoint, s.loadReference)
 	handle(s, accessEndpoint, s.exportAndRetainAccess)
 	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/pki"
@@ -35,6 +37,8 @@ type Environment struct {
 	Dial rpc.DialFunc
 	// PrepareConnection is the postgres.Database.Prepare of GetDatabase. An agent upgrades schema lagproof with it.
 	PrepareConnection func(context.Context, *pgconn.PgConn) error
+	// MissingColumn is the column whose absence ended the applier's last run, or nil.
+	MissingColumn atomic.Pointer[change.MissingColumnError]
 }
 
 // NewEnvironment loads the node's identity and builds every field except Topology, which the caller sets.

@@ -64,7 +64,7 @@ FROM pg_roles, LATERAL (SELECT
         'cannot create temporary objects', format('Run GRANT TEMPORARY ON DATABASE %I TO %I.', current_database(), rolname)),
     (CASE WHEN $2 THEN NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '!lagproof_ddl_2_capture') ELSE NOT rolsuper END, 'warning', role_object,
         'is not a superuser; unless the provider lets it create event triggers, DDL is not replicated from this site and blocks cutover, and the fence does not refuse it',
-        'Use a role that can create event triggers, or run each schema change on every copy.'),
+        'Use a role that can create event triggers, or run lagproof apply-definitions after DDL that adds objects, and any other DDL on every copy.'),
     ($1 AND NOT has_table_privilege('pg_authid', 'SELECT'), 'warning', role_object,
         'cannot read pg_authid, so roles are copied without passwords',
         'Set the passwords on each target. Each cutover and rollback is refused until you accept that they cannot be compared.'),
