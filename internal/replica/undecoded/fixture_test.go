@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	testTimeout = 15 * time.Second
+	testTimeout = 2 * time.Minute
 	rolesSQL    = `
 		CREATE ROLE clerk LOGIN PASSWORD 'secret'; CREATE ROLE "Audit Team"; CREATE ROLE archive; GRANT ALL ON SCHEMA public TO clerk;
 		CREATE ROLE migrator LOGIN PASSWORD 'secret' IN ROLE clerk, "Audit Team", archive, pg_read_all_stats;

@@ -121,17 +121,33 @@ func (s *Service) saveOrigin(ctx context.Context, next origin, copied map[uint64
 	return nil
 }
 
-// adoptSealedObjects records on a former primary that the new primary has received its large objects, if the index is
-// still the one that the cutover proved.
-func (s *Service) adoptSealedObjects(ctx context.Context, known topology.State) error {
-	c := s.collections[largeObjectsName]
-	start, _ := known.FindEpochStart(known.Epoch)
-	if c != nil && s.sealed.attempt > 0 && start.Attempt == s.sealed.attempt && c.index.getState().sum == s.sealed.sums[c.name] {
-		c.index.forgetPrimary()
-		if err := s.saveOrigin(ctx, origin{epoch: known.Epoch}, c.index.listAgreedEntries()); err != nil {
-			return err
-		}
+// recordVotedSum precedes the vote on attempt, whose commit makes it durable.
+func (s *Service) recordVotedSum(ctx context.Context, attempt uint64, sum digest) error {
+	if _, err := s.connection.Exec(ctx, `
+		UPDATE lagproof.large_object_history SET voted_attempt = $2, voted_sum = $3
+		FROM set_config('synchronous_commit', 'off', true) WHERE session_id = $1`, s.history.SessionID, attempt, sum.encodeContent()); err != nil {
+		return fmt.Errorf("write lagproof.large_object_history: %w", err)
 	}
-	s.sealed = sealedState{}
 	return nil
+}
+
+// adoptVotedObjects records on a former primary that the new primary has received its large objects, if the index is the one
+// that the cutover proved.
+func (s *Service) adoptVotedObjects(ctx context.Context, known topology.State) error {
+	c, site := s.collections[largeObjectsName], s.environment.Node.Site
+	start, _ := known.FindEpochStart(known.Epoch)
+	if c == nil || c.refreshTime.IsZero() || start.PreviousSite != site {
+		return nil
+	}
+	followed, err := s.loadOrigin(ctx)
+	if err != nil || isContinued(known, followed.epoch, site) {
+		return err
+	}
+	var isProved bool
+	err = s.connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM lagproof.large_object_history WHERE voted_attempt = $1 AND voted_sum = $2)",
+		start.Attempt, c.index.getState().sum.encodeContent()).Scan(&isProved)
+	if err != nil || !isProved {
+		return err
+	}
+	return s.saveOrigin(ctx, origin{epoch: known.Epoch}, c.index.listAgreedEntries())
 }

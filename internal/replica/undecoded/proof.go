@@ -116,7 +116,9 @@ func (s *Service) CheckSeal(ctx context.Context, attempt uint64) error {
 		if c == nil {
 			return nil
 		}
-		if c.objects.isTracked {
+		if c.refreshTime.IsZero() {
+			return fmt.Errorf("the source's agent has lost its connection since the fence closed for attempt %d", attempt)
+		} else if c.objects.isTracked {
 			if err := c.refreshIndex(ctx, s.connection); err != nil {
 				return err
 			}
@@ -125,7 +127,7 @@ func (s *Service) CheckSeal(ctx context.Context, attempt uint64) error {
 		if s.sealed.attempt != attempt || c.index.getState().sum != s.sealed.sums[c.name] {
 			return fmt.Errorf("a direct client changed a large object after the fence closed for attempt %d", attempt)
 		}
-		return nil
+		return s.recordVotedSum(ctx, attempt, s.sealed.sums[c.name])
 	})
 }
 

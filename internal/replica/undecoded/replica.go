@@ -28,11 +28,13 @@ type followerState struct {
 }
 
 func (s *Service) followPrimary(ctx context.Context, known topology.State, isDue func(*collection) bool) error {
-	if err := s.adoptSealedObjects(ctx, known); err != nil {
-		return err
-	}
+	// A refresh would add what a client has written since the vote. After a restart, only a refresh gives an index.
+	_ = s.adoptVotedObjects(ctx, known)
 	refreshError := s.refreshCollections(ctx, known, isDue)
-	err := s.applyChanges(ctx, known, false)
+	err := s.adoptVotedObjects(ctx, known)
+	if err == nil {
+		err = s.applyChanges(ctx, known, false)
+	}
 	if c := s.collections[largeObjectsName]; c != nil && err == nil && refreshError == nil && !known.IsPreparing(known.Cutover.Attempt) {
 		err = c.objects.rereadObjects(ctx, s.connection)
 	}

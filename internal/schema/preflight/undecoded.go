@@ -62,6 +62,7 @@ func inspectLargeObjects(ctx context.Context, database postgres.Database, connec
 	if !options.IsPrimary {
 		return nil
 	}
+	report.Facts.Volume.TableBytes += facts.SizeBytes
 	object := catalog.LargeObjectTable.String()
 	for _, owner := range foreignOwners {
 		report.Findings = append(report.Findings, newError(object,

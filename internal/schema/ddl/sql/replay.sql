@@ -284,6 +284,8 @@ BEGIN
     -- A referenced table keeps its rows for now, because the statement can validate the foreign key.
     -- An extension's script can read its tables to decide what to create.
     PERFORM lagproof.clear_resent_tables(payload, includes_referenced => false) WHERE payload ->> 'tag' !~ ' EXTENSION$';
+    PERFORM lagproof.unpublish_table(to_regclass(name)) FROM jsonb_array_elements_text(
+        CASE WHEN payload ->> 'tag' = 'ALTER TABLE' AND lagproof.find_unlogged_name(payload ->> 'statement') IS NOT NULL THEN payload -> 'objects' END) AS name;
     IF value_texts IS NOT NULL AND payload ->> 'tag' = 'ALTER TABLE' THEN
         payload := payload || jsonb_build_object('statement', lagproof.substitute_defaults(
             payload ->> 'statement', (payload #>> '{settings,standard_conforming_strings}')::boolean, value_texts));

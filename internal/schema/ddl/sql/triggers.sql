@@ -8,12 +8,14 @@ BEGIN
     FOR definition IN SELECT * FROM (VALUES
         ('lagproof_extension', $$ddl_command_start WHEN TAG IN ('CREATE EXTENSION', 'ALTER EXTENSION')$$, 'enter_extension_script'),
         ('lagproof_drop_index', $$ddl_command_start WHEN TAG IN ('DROP INDEX')$$, 'protect_identity_index'),
-        -- Only the removal of schema lagproof drops these six.
+        -- Only the removal of schema lagproof drops these eight.
         ('lagproof_gateway_leases', $$ddl_command_end WHEN TAG IN ('CREATE TRIGGER', 'CREATE SCHEMA', 'CREATE FUNCTION', 'CREATE PROCEDURE')$$,
             'wait_for_gateway_leases'),
         ('!lagproof_ddl_0_slot', 'ddl_command_start', 'check_slot_at_start'),
         ('lagproof_restored_trigger', $$ddl_command_start WHEN TAG IN ('CREATE TRIGGER')$$, 'drop_restored_trigger'),
         ('lagproof_identity', $$ddl_command_start WHEN TAG IN ('ALTER TABLE')$$, 'release_identity_indexes'),
+        ('lagproof_unlogged', $$ddl_command_start WHEN TAG IN ('ALTER TABLE')$$, 'allow_set_unlogged'),
+        ('!lagproof_ddl_0_unlogged', $$ddl_command_end WHEN TAG IN ('ALTER TABLE')$$, 'allow_set_unlogged'),
         ('lagproof_view_query', $$ddl_command_start WHEN TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW')$$, 'prepare_view_query'),
         ('lagproof_removal', $$ddl_command_start WHEN TAG IN ('DROP SCHEMA')$$, 'release_before_removal'),
         ('lagproof_rewrite', 'table_rewrite', 'save_rewritten_table'),

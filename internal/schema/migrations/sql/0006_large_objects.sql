@@ -5,7 +5,8 @@ CREATE TABLE lagproof.copied_large_object (object_id oid PRIMARY KEY, digest byt
 CREATE TABLE lagproof.large_object_origin (epoch bigint NOT NULL, session_id bigint NOT NULL, version bigint NOT NULL);
 
 -- On a primary: version grows after large objects have changed, so a restored primary has a lower one than its replicas.
-CREATE TABLE lagproof.large_object_history (session_id bigint PRIMARY KEY, version bigint NOT NULL);
+-- voted_sum identifies the large objects with which it voted on voted_attempt.
+CREATE TABLE lagproof.large_object_history (session_id bigint PRIMARY KEY, version bigint NOT NULL, voted_attempt bigint, voted_sum bytea);
 
 -- On a replica: the content that it replaced or removed without a proof that it came from the primary.
 CREATE TABLE lagproof.replaced_large_object (
