@@ -34,7 +34,8 @@ type batch struct {
 	// continued past an earlier one.
 	isCheckpointOptional, hasPassedCheckpoint bool
 	// dependents is set only if the batch started while another was running.
-	dependents dependentCounts
+	dependents     dependentCounts
+	commitDuration time.Duration
 	// awaited is the last batch for whose commit this one has waited.
 	awaited atomic.Pointer[predecessor]
 	// isConnecting is true while a batch that started without a session has none. If its predecessor commits
@@ -106,7 +107,8 @@ func (p *Pipeline) writeBatch(current *batch, earlierBatches []*predecessor) (er
 	if err := p.commitTransaction(current.session, commit); err != nil {
 		return err
 	}
-	p.adjustSizeLimit(current, time.Since(startTime))
+	current.commitDuration = time.Since(startTime)
+	p.adjustSizeLimit(current, current.commitDuration)
 	return nil
 }
 
@@ -188,7 +190,7 @@ func (p *Pipeline) planBatch(current *batch, earlierBatches []*predecessor) (*pl
 		current.dependents = planned.countDependentWrites(len(current.changes.changes), earlierBatches[count-1].changeCount)
 	}
 	current.worker.Set(stage.WaitDatabase)
-	err := current.session.executeSQL(p.ctx, beginConcurrentSQL)
+	err := current.session.executeSQL(p.ctx, p.formatBegin(current.session))
 	if err == nil {
 		err = planned.findReleasedValues(p.ctx, current.session)
 	}

@@ -52,20 +52,23 @@ type batchHistory struct {
 	commitCount        int
 	commitTime         time.Time
 	commitInterval     time.Duration
+	commitAverages     commitAverages
 	// minCommitInterval is positive while an old snapshot keeps the row versions of every commit.
 	minCommitInterval time.Duration
 	// startTimer ends a wait for minCommitInterval.
 	startTimer *time.Timer
 }
 
-func (h *batchHistory) recordCommit() {
+func (h *batchHistory) recordCommit(duration time.Duration) {
 	h.commitCount++
 	h.commitTime, h.commitInterval = time.Now(), time.Since(h.commitTime)
+	h.commitAverages.addCommit(duration, h.commitTime)
 }
 
 func (p *Pipeline) recordStartLocked(started *batch) {
 	if p.isFullLocked(started) || started.row.IsCheckpoint && len(p.running) > 0 {
 		p.history.backlogChangeCount += len(started.changes.changes)
+		p.slotReader.isCheckDue.Store(p.options.SlotName != "" && p.history.backlogChangeCount >= minWaitingBacklog)
 	} else {
 		p.history.backlogChangeCount -= p.history.backlogChangeCount / backlogDecayDivisor
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	Config   config.Apply
 	// Start is the current row of lagproof.position. The pipeline preserves its State.
 	Start control.PositionRow
+	// SlotName, if set, is a logical slot on the copy, which a backlog must not overrun.
+	SlotName string
 	// PartialCopy must be set in control.StateCopying, and only then.
 	PartialCopy PartialCopy
 	// OnCommit, if set, is called in log order after each durable commit. It must not call the Pipeline.
@@ -71,8 +73,9 @@ type Pipeline struct {
 	fail    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	readAhead *readAhead
-	snapshots snapshotState
+	readAhead  *readAhead
+	snapshots  snapshotState
+	slotReader slotReader
 	// commitMutex is held from the update of lagproof.position to its commit.
 	commitMutex sync.Mutex
 
@@ -159,6 +162,7 @@ func Run(ctx context.Context, options Options, feed func(context.Context, *Pipel
 	if err != nil {
 		return err
 	}
+	p.slotReader.pool = snapshotPool
 	p.workers.Go(func() { p.watchSnapshots(snapshotPool) })
 	stopSpeculations, err := p.startSpeculations()
 	if err != nil {
@@ -220,6 +224,7 @@ func (p *Pipeline) Append(fragment *change.Transaction) error {
 			err = p.addToOpenBatch()
 		}
 	default:
+		p.waitForSlotReader()
 		err = p.addToOpenBatch()
 	}
 	clear(p.fragments)
@@ -422,7 +427,7 @@ func (p *Pipeline) releaseBatch(finished *batch) {
 	}
 	p.running, p.isSpeculationSuspended = slices.Delete(p.running, 0, 1), false
 	close(finished.committed)
-	p.history.recordCommit()
+	p.history.recordCommit(finished.commitDuration)
 	p.startBatchLocked()
 	p.progressed.Broadcast()
 }

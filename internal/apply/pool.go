@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
@@ -33,6 +34,6 @@ func newPoolConfig(database postgres.Database, component string, maxConnections 
 
 func configureWriter(ctx context.Context, conn *pgconn.PgConn) error {
 	// lagproof.query_as_owner reads lagproof.is_writer.
-	return conn.Exec(ctx,
-		"SET session_replication_role = replica; SET synchronous_commit = on; SET lagproof.is_writer = on").Close()
+	return conn.Exec(ctx, "SET session_replication_role = replica; SET synchronous_commit = on; SET lagproof.is_writer = on;"+
+		dialect.GetVersion(conn).Adapt(useLZ4ImagesSQL)).Close()
 }

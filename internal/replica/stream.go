@@ -148,6 +148,7 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 			})
 		}
 	}}
+	options.SlotName = control.GetSlotName(control.SlotHasher, s.env.GetOwnCopyIdentity())
 	options.RecompressedTokens, options.IndexBuilder = s.recompressedTokens, s.builder
 	options.OnBlocked = func(message string) { s.status.Update(func(status *Status) { status.LastError = message }) }
 	options.DropReleasedIndex = func(ctx context.Context, conn *pgx.Conn, index change.TableName) (bool, error) {

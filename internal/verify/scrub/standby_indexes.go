@@ -15,9 +15,10 @@ import (
 )
 
 // isReplayBlockedSQL is true while a standby's replay waits for a query, which it cancels after
-// max_standby_streaming_delay.
+// max_standby_streaming_delay. It is also true while the replay is far behind $1, the end of the leader's WAL, because a
+// check then takes the disk and a processor from a standby for which the commits wait.
 var isReplayBlockedSQL = `
-	SELECT EXISTS (
+	SELECT $1::text::pg_lsn - pg_last_wal_replay_lsn() > pg_size_bytes('256MB') OR EXISTS (
 		SELECT FROM ` + postgres.FormatActivity("pg_stat_get_backend_dbid(backend_id) = 0") + `
 		WHERE backend_type = 'startup' AND (wait_event_type = 'Lock' OR wait_event LIKE 'RecoveryConflict%'))`
 
@@ -127,6 +128,8 @@ func (c *standbyIndexChecker) checkIndex(ctx context.Context, index indexDefinit
 }
 
 func (c *standbyIndexChecker) isReplayBlocked(ctx context.Context, _ uint32) (isBlocked bool) {
-	_ = c.comparer.standby.QueryRow(ctx, isReplayBlockedSQL).Scan(&isBlocked)
+	leaderLSN := "0/0"
+	_ = c.comparer.leader.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&leaderLSN)
+	_ = c.comparer.standby.QueryRow(ctx, isReplayBlockedSQL, leaderLSN).Scan(&isBlocked)
 	return isBlocked
 }

@@ -26,7 +26,7 @@ func TestIndexCheckOnAStandbyYieldsToReplay(t *testing.T) {
 			session := openTestSession(t, standby.DSN(), standby.Address())
 			indexes, err := queryIndexes(t.Context(), session.conn, 0)
 			require.NoError(t, err)
-			checker := &standbyIndexChecker{comparer: &pageComparer{standby: pgtest.Connect(t, standby.DSN())}}
+			checker := &standbyIndexChecker{comparer: &pageComparer{leader: pgtest.Connect(t, server.DSN()), standby: pgtest.Connect(t, standby.DSN())}}
 			session.isBlocking = checker.isReplayBlocked
 
 			result := make(chan error, 1)
