@@ -23,10 +23,9 @@ const createChargesSQL = `
 	FROM generate_series(1, 20000) AS n;
 	CREATE SEQUENCE charge_number START 1000000;
 	CREATE TABLE charge_log (charge_id bigint, amount bigint);
-	CREATE FUNCTION choose_range() RETURNS int8range LANGUAGE sql BEGIN ATOMIC
-		SELECT int8range(start + 1, start + 5001) FROM (SELECT 5000 * floor(random() * 4)::bigint) AS chosen (start);
-	END;
-	CREATE FUNCTION choose_charge() RETURNS bigint LANGUAGE sql RETURN 1 + floor(random() * 20000)::bigint;
+	CREATE FUNCTION choose_range() RETURNS int8range LANGUAGE sql
+		AS 'SELECT int8range(start + 1, start + 5001) FROM (SELECT 5000 * floor(random() * 4)::bigint) AS chosen (start)';
+	CREATE FUNCTION choose_charge() RETURNS bigint LANGUAGE sql AS 'SELECT 1 + floor(random() * 20000)::bigint';
 	CREATE FUNCTION update_in_subtransactions(ids int8range) RETURNS void LANGUAGE plpgsql AS $$
 	BEGIN
 		FOR start IN lower(ids)..upper(ids) - 1 BY 25 LOOP

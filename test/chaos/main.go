@@ -56,14 +56,15 @@ func main() {
 func getDefaultParallelism() int { return max(1, runtime.GOMAXPROCS(0)/coresPerSchedule) }
 
 type runOptions struct {
-	binaryPath    string
-	resultsPath   string
-	firstSeed     uint64
-	scheduleCount uint64
-	parallelism   int
-	family        string
-	poolMode      string
-	loadRate      float64
+	binaryPath          string
+	resultsPath         string
+	firstSeed           uint64
+	scheduleCount       uint64
+	parallelism         int
+	family              string
+	poolMode            string
+	loadRate            float64
+	postgresDirectories []string
 }
 
 func newRunCommand() *cobra.Command {
@@ -85,6 +86,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.poolMode, "pool-mode",
 		"", "gateway.pool_mode (default: session for odd seeds, transaction for even ones)")
 	flags.Float64Var(&options.loadRate, "rate", 0, "transactions per second (default: that of the family)")
+	flags.StringArrayVar(&options.postgresDirectories, "postgres-bin", nil,
+		"`[SITE:]DIRECTORY` of PostgreSQL's programs, as for dev up (default: the version that the seed selects)")
 	return command
 }
 
@@ -105,6 +108,8 @@ func runSchedules(ctx context.Context, options runOptions) error {
 		group.Go(func() error {
 			plan := generate(seed).withPoolMode(options.poolMode)
 			plan.loadRate = cmp.Or(options.loadRate, plan.loadRate)
+			plan.postgresDirectories = options.postgresDirectories
+			plan.usesNewPostgres = plan.usesNewPostgres && len(plan.postgresDirectories) == 0
 			outcome, err := runSchedule(ctx, options.binaryPath, plan)
 			if err != nil {
 				return fmt.Errorf("seed %d: %w", seed, err)

@@ -153,6 +153,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if binDirectory := r.getNewPostgresDirectory(); binDirectory != "" {
 		arguments = append(arguments, "--postgres-bin", binDirectory)
 	}
+	for _, directory := range r.schedule.postgresDirectories {
+		arguments = append(arguments, "--postgres-bin", directory)
+	}
 	r.logf("dev %q", arguments)
 	if err := r.runDev(ctx, arguments...); err != nil {
 		return err

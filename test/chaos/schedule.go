@@ -62,7 +62,9 @@ type schedule struct {
 	seed uint64
 	// usesNewPostgres selects PostgreSQL 18, on which a slot can survive a failover.
 	usesNewPostgres bool
-	changesSchema   bool
+	// postgresDirectories are values of `dev up --postgres-bin`.
+	postgresDirectories []string
+	changesSchema       bool
 	// hasArchive creates the table and the roles that step.damage and step.changesCatalog need.
 	hasArchive bool
 	// setupSQL creates what the steps' activities need. A schedule that has it runs on one shard.

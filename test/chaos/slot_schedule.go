@@ -24,7 +24,7 @@ const (
 const dropSlotsSQL = `
 	SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots
 	WHERE slot_name ~ '^lagproof_(log|hash)_' AND NOT temporary
-	  AND coalesce(pg_terminate_backend(active_pid, 1000), true)`
+	  AND coalesce(pg_terminate_backend(active_pid), true)`
 
 // generateSlotSchedule takes the slot from each kind of copy under load: by dropping it, and by a failover of
 // PostgreSQL 15. Another fault, a corruption or a cutover then hits the recovery.
