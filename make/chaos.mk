@@ -24,6 +24,7 @@ chaos: setup chaos-build
 	bin/chaos run --family sequence --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family start --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family fill --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
+	bin/chaos run --family objects --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family capture --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family copy --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	mkdir -p bin/lowered && bin/chaos build-lowered $(CURDIR)/bin/lowered

@@ -30,6 +30,7 @@ const (
 	activitySlowTransactions            = "slow transactions"
 	activityChargeUpdates               = "updates of charges"
 	activityTickets                     = "values of sequences"
+	activityObjectWrites                = "writes of large objects"
 	activityGapWrites                   = "writes of every kind"
 	activityHeldCharges                 = "long transactions on charges"
 )
@@ -48,6 +49,7 @@ var activityStarters = map[string]func(*activityClients){
 	activitySlowTransactions:            (*activityClients).startSlowTransactions,
 	activityChargeUpdates:               (*activityClients).startChargeUpdates,
 	activityTickets:                     (*activityClients).startTickets,
+	activityObjectWrites:                (*activityClients).startObjectWrites,
 	activityGapWrites:                   (*activityClients).startGapWrites,
 	activityHeldCharges:                 (*activityClients).startHeldCharges,
 }

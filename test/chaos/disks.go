@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -62,8 +63,12 @@ func (r *run) readLostDisk(ctx context.Context, path, copyDSN string) (_ []histo
 	if err != nil {
 		return nil, err
 	}
+	version, err := os.ReadFile(filepath.Join(path, "PG_VERSION"))
+	if err != nil {
+		return nil, err
+	}
 	config := pgserver.Config{
-		BinDirectory: r.getNewPostgresDirectory(), DataDirectory: path,
+		BinDirectory: os.Getenv("LAGPROOF_POSTGRES" + strings.TrimSpace(string(version)) + "_BIN"), DataDirectory: path,
 		LogPath:  devcluster.GetLogPath(r.directory, filepath.Base(path)),
 		Password: copyConfig.Password,
 		// Autovacuum would add commits of its own.

@@ -37,7 +37,7 @@ var generatorByFamily = map[string]func(seed uint64) schedule{
 	"copy": generateCopySchedule, "large": generateLargeSchedule, "index": generateIndexSchedule,
 	"divergence": generateDivergenceSchedule, "gap": generateGapSchedule, "follower": generateFollowerSchedule,
 	"drain": generateDrainSchedule, "sequence": generateSequenceSchedule, "start": generateStartSchedule,
-	"fill": generateFillSchedule,
+	"fill": generateFillSchedule, "objects": generateObjectsSchedule,
 }
 
 var familyNames = strings.Join(slices.Sorted(maps.Keys(generatorByFamily)), ", ")

@@ -60,6 +60,7 @@ type run struct {
 	// unrelatedDiskPaths are the lost disks that held an unrelated database.
 	unrelatedDiskPaths []string
 	ticketReceipts     []ticketReceipt
+	objects            objectLedger
 }
 
 // result is the outcome of one schedule.
@@ -107,6 +108,7 @@ func runSchedule(ctx context.Context, binaryPath string, plan schedule) (result,
 		coverage: checker.Coverage{}, followTimes: map[string][]time.Time{}, repairCountsBySite: map[string]repairCounts{},
 	}
 	r.epoch.Store(1)
+	r.history.FenceTimes = map[string]time.Time{}
 	var outcome result
 	if err = r.startCluster(ctx); err == nil {
 		if len(plan.siteLosses) > 0 {
@@ -218,6 +220,7 @@ func (r *run) runSteps(ctx context.Context) (err error) {
 	if err := r.startMigration(ctx); err != nil {
 		return err
 	}
+	defer r.observeFences(ctx)()
 	for _, planned := range r.schedule.steps {
 		startedAt, primarySite := time.Now(), r.getPrimarySite()
 		if err := r.runStep(ctx, planned); err != nil {

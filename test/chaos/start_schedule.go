@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"lagproof.dev/lagproof/internal/dev/devcluster"
+	"lagproof.dev/lagproof/test/chaos/history"
 )
 
 const (
@@ -50,6 +52,20 @@ func (a *activityClients) startHeldCharges() {
 			}
 		})
 	}
+}
+
+// observeFences fills history.History.FenceTimes in the background.
+func (r *run) observeFences(ctx context.Context) (wait func()) {
+	const isFencedSQL = "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'scan_event'::regclass AND tgname = 'lagproof_fence')"
+	var group sync.WaitGroup
+	for _, shard := range r.endpoints.Shards {
+		group.Go(func() {
+			if r.waitUntilTrue(ctx, shard.Copies[devcluster.SourceSite].DSN, isFencedSQL) == nil {
+				r.updateHistory(func(h *history.History) { h.FenceTimes[shard.Name] = time.Now() })
+			}
+		})
+	}
+	return group.Wait
 }
 
 func (r *run) countPendingFences(ctx context.Context) error {

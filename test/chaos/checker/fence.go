@@ -28,12 +28,13 @@ func (c *shardChecker) checkFence() {
 			}
 		}
 	}
-	// `start` installs the fence table by table, and has finished before the first marker.
+	// `start` installs the fence table by table, and has finished before the first marker, apart from pending fences.
 	isFenceInstalled := false
 	for index, term := range c.log.terms {
 		for _, commit := range term.commits {
 			isFenceInstalled = isFenceInstalled || commit.MarkerKind != ""
-			if epoch := c.getWriteEpoch(commit); commit.IsFromClient && epoch != int64(index+1) && isFenceInstalled {
+			if epoch := c.getWriteEpoch(commit); commit.IsFromClient && epoch != int64(index+1) && isFenceInstalled &&
+				!c.isFencePending(index+1, commit) {
 				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d",
 					term.site, epoch, formatTime(commit.At), index+1)
 			}
@@ -54,6 +55,11 @@ func (c *shardChecker) checkFence() {
 	}
 }
 
+// isFencePending can be true only in the first epoch, in which no write can have an older one.
+func (c *shardChecker) isFencePending(epoch int, commit history.Commit) bool {
+	return epoch == 1 && commit.At.Before(c.record.FenceTimes[c.shard])
+}
+
 // checkLostWrites requires the current epoch also of the client writes that a primary's standby never received.
 func (c *shardChecker) checkLostWrites() {
 	for _, disk := range c.replacedDisks {
@@ -68,7 +74,7 @@ func (c *shardChecker) checkLostWrites() {
 					writeEpoch = epoch
 				}
 			}
-			if commit.IsFromClient && writeEpoch != epoch {
+			if commit.IsFromClient && writeEpoch != epoch && !c.isFencePending(int(epoch), commit) {
 				c.reportf(PromiseFence, "%s committed a write of epoch %d at %s in epoch %d, and then lost it",
 					disk.Site, writeEpoch, formatTime(commit.At), epoch)
 			}

@@ -36,6 +36,8 @@ type History struct {
 	Cutovers   []Cutover
 	Faults     []Fault
 	Alarms     []Alarm
+	// FenceTimes has, by shard, when table scan_event was first seen with its fence after `start`, which can leave it pending.
+	FenceTimes map[string]time.Time
 	// UnprovenAcceptances has the times at which a cutover needed the acceptance of unproven rows.
 	UnprovenAcceptances []time.Time
 	// Disks holds the WAL of every copy. A copy whose disk was replaced has several entries, oldest first.
