@@ -280,7 +280,7 @@ func (c *Copier) continueRound(
 	case err != nil:
 		return false, err
 	case !isLoaded || queued == nil && !c.finisher.IsIdle():
-		return false, c.loadTables(ctx, state, last, preparationDuration)
+		return c.loadTables(ctx, state, last, preparationDuration)
 	case queued == nil || preparationDuration > maxQueueLag:
 		return queued == nil, nil
 	default:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -67,19 +68,19 @@ type round struct {
 }
 
 // loadTables runs one round. The applier has reached first, which took preparationDuration.
-func (c *Copier) loadTables(ctx context.Context, state copyState, first barrier, preparationDuration time.Duration) error {
+func (c *Copier) loadTables(ctx context.Context, state copyState, first barrier, preparationDuration time.Duration) (isConsistent bool, _ error) {
 	partial, err := c.newPartialCopy(ctx, state, first)
 	if err != nil {
-		return err
+		return false, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	roundCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &round{
 		Copier: c, events: make(chan func() error), gate: newGate(first), tables: map[change.TableName]*tableLoad{},
 		transferState: newTransferState(c.env.Config.Copy, &c.lastTransferState),
 		earliestEnd:   time.Now().Add(min(minRoundFactor*preparationDuration, c.env.Config.Copy.RoundDuration)),
 	}
-	r.group, r.ctx = errgroup.WithContext(ctx)
+	r.group, r.ctx = errgroup.WithContext(roundCtx)
 	r.addTables(state)
 	c.ownRelay.supplier.round.Store(r)
 	defer c.ownRelay.supplier.round.Store(nil)
@@ -103,7 +104,18 @@ func (c *Copier) loadTables(ctx context.Context, state copyState, first barrier,
 	for _, conn := range r.idleConns {
 		postgres.Close(conn)
 	}
-	return cmp.Or(err, r.getTableFailure())
+	if err := cmp.Or(err, r.getTableFailure()); err != nil || !r.isComplete() {
+		return false, err
+	}
+	state, err = c.loadState(ctx, nil)
+	return err == nil && !slices.ContainsFunc(slices.Collect(maps.Values(state)), func(table *tableState) bool {
+		return !table.isConsistent()
+	}), err
+}
+
+// isComplete reports whether the round has left nothing for another, unless a key is queued.
+func (r *round) isComplete() bool {
+	return r.endTime.IsZero() && !r.controls.isPaused() && len(r.settled) == 0 && !r.progress.hasUnsettledTable() && r.finisher.IsIdle()
 }
 
 func (r *round) addTables(state copyState) {
