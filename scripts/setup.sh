@@ -30,6 +30,10 @@ done
 [[ -e /usr/share/java/postgresql.jar ]] || packages+=(libpostgresql-jdbc-java)
 [[ -e /usr/lib/python3/dist-packages/asyncpg ]] || packages+=(python3-asyncpg)
 [[ -e /usr/lib/python3/dist-packages/etcd ]] || packages+=(python3-etcd)
+if [[ -d /usr/lib/postgresql/15 ]]; then
+  [[ -e /usr/share/postgresql/15/extension/pg_cron.control ]] || packages+=(postgresql-15-cron)
+  [[ -e /usr/share/postgresql/15/extension/pg_partman.control ]] || packages+=(postgresql-15-partman)
+fi
 install_debian_packages "${packages[@]}"
 
 for major_version in 13 14 16 17 18; do

@@ -130,7 +130,7 @@ func (s *Service) applyDefinitions(
 	ctx context.Context, connection *pgx.Conn, requiredTables []change.TableName,
 ) (applied AppliedDefinitions, err error) {
 	if isFinished, err := IsRestoreFinished(ctx, connection); err != nil || !isFinished || s.isPrimary() {
-		return applied, cmp.Or(err, error(rpc.Errorf(rpc.CodeRefused, "the copy is no replica, or %s", unfinishedCopyBlocker)))
+		return applied, cmp.Or(err, rpc.Errorf(rpc.CodeRefused, "the copy is no replica, or %s", unfinishedCopyBlocker))
 	}
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()

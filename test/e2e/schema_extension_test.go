@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"testing/fstest"
 
@@ -25,17 +23,11 @@ var rateCardFiles = fstest.MapFS{
 // The servers have version 18, which can load an extension from any directory.
 func TestExtensionScriptTakesEffectOnce(t *testing.T) {
 	t.Parallel()
-	controlPath, err := os.MkdirTemp("", "lagproof-extension-") //nolint:usetesting // The servers' user cannot read t.TempDir.
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, os.RemoveAll(controlPath)) })
-	require.NoError(t, os.CopyFS(filepath.Join(controlPath, "extension"), rateCardFiles))
-	require.NoError(t, os.Chmod(controlPath, 0o755))
-
 	cluster := harness.StartVerified(t, harness.Options{
 		InitSQL: "CREATE TABLE purchase (id int PRIMARY KEY);", Settings: scenarioSettings,
 		Arguments: []string{
 			"--postgres-bin", pgtest.GetBinDirectory(t, 18), "--postgres-setting",
-			"extension_control_path=$system:" + controlPath,
+			"extension_control_path=" + writeExtensions(t, rateCardFiles),
 		},
 	})
 	runPsqlScript(t, cluster.GetGatewayDSN(0), `CREATE EXTENSION rate_card; INSERT INTO rate (price) VALUES (1), (2), (3);
