@@ -15,8 +15,9 @@ const platformDDL = `
 	SET ROLE freight;
 	ALTER TABLE invoice ADD note_%[1]d text DEFAULT 'open';
 	CREATE TYPE span_%[1]d AS RANGE (subtype = numeric);
-	CREATE TABLE job_%[1]d (id serial, queue int, span span_%[1]d, created date CHECK (date_part('year', created) > 2000), PRIMARY KEY (id, queue))
-		PARTITION BY LIST (queue);
+	CREATE FUNCTION double_%[1]d(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1';
+	CREATE TABLE job_%[1]d (id serial, queue int, span span_%[1]d, created date CHECK (date_part('year', created) > 2000),
+		weight int GENERATED ALWAYS AS (double_%[1]d(queue)) STORED, PRIMARY KEY (id, queue)) PARTITION BY LIST (queue);
 	CREATE TABLE job_%[1]d_default PARTITION OF job_%[1]d DEFAULT;
 	INSERT INTO job_%[1]d (queue, span, created) SELECT n, '[1,2)', '2020-01-01' FROM generate_series(1, 100) AS n;
 	CREATE UNIQUE INDEX ON job_%[1]d (queue);
@@ -56,6 +57,14 @@ func TestMigrationUnderLoadBetweenPlatforms(t *testing.T) {
 				acceptWhenNamed(t, cluster, "schema:owner_of_schema_public")
 			})
 			require.Equal(t, 100, pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), "TABLE job_count_2"))
+
+			// Both failovers lose a slot, and the service sends no WAL that would describe the gap.
+			load := cluster.StartLoad(100)
+			for _, node := range []string{"onprem-0", "cloud-a-0"} {
+				cluster.InjectFault("failover", node)
+				load.WaitForCommits(50)
+			}
+			load.StopAndVerify()
 		})
 	}
 }

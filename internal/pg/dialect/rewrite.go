@@ -37,6 +37,7 @@ var rules = []rule{
 	newColumnRule(15, "indnullsnotdistinct", "false"),
 	newColumnRule(15, "datlocprovider", `'c'::pg_catalog."char"`),
 	newRule(15, "prqual", `prqual IS NULL AND prattrs IS NULL`, "true"),
+	newRule(15, "pg_stats_ext", `\binherited IS NOT NULL`, "num_nonnulls(n_distinct, dependencies, most_common_vals) > 0"),
 	newRule(15, "pg_parameter_acl", `FROM pg_parameter_acl\b`,
 		"FROM (SELECT '' AS parname, NULL::pg_catalog.aclitem[] AS paracl WHERE false) AS pg_parameter_acl"),
 	newCallRule(15, "has_parameter_privilege", `session_user, [^,()]+, 'SET'`, isSuperuserPrefix+"session_user)"),

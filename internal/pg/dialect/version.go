@@ -39,6 +39,9 @@ func GetVersion(connection *pgconn.PgConn) Version {
 // HasSessionTimeouts reports whether idle_session_timeout and client_connection_check_interval exist.
 func (v Version) HasSessionTimeouts() bool { return v >= 14 }
 
+// HasRowFilters reports whether a publication can have a WHERE clause.
+func (v Version) HasRowFilters() bool { return v >= 15 }
+
 // CanScanTupleRanges reports whether an inequality on ctid reads only the pages of its range.
 func (v Version) CanScanTupleRanges() bool { return v >= 14 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -69,6 +70,9 @@ func (c *Copier) newReadBack(ctx context.Context) *readBack {
 	r := &readBack{
 		conn: c.conn, startFeed: c.readBackHook, requests: make(chan struct{}, 1), started: make(chan struct{}, 1),
 		minHiddenBytes: minHiddenChunkCount * int64(c.env.Config.Copy.ChunkSize),
+	}
+	if !dialect.GetVersion(c.conn.PgConn()).HasRowFilters() {
+		r.startFeed = nil // The hasher starts once the copy has ended.
 	}
 	if r.startFeed != nil {
 		go r.runFeedRequests(ctx)

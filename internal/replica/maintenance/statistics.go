@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/pg/dialect"
 )
 
 // minAlteredPageCount is the size below which no plan depends much on the statistics of a table.
@@ -33,7 +34,7 @@ const alteredTablesQuery = `
 // the primary, because the applier merges them.
 func (r *followerRun) analyzeAlteredTables(ctx context.Context) error {
 	var oids []uint32
-	err := r.pool.QueryRow(ctx, alteredTablesQuery, r.definitionXID, minAlteredPageCount).Scan(&r.definitionXID, &oids)
+	err := r.pool.QueryRow(ctx, alteredTablesQuery, dialect.Adapter, r.definitionXID, minAlteredPageCount).Scan(&r.definitionXID, &oids)
 	if err != nil {
 		return fmt.Errorf("list the tables that DDL has left without statistics: %w", err)
 	}

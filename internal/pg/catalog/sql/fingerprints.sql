@@ -18,6 +18,11 @@ generation_part (table_oid, column_number, catalog_oid, part_oid) AS (
         SELECT refclassid, refobjid FROM pg_depend
         WHERE classid = catalog_oid AND objid = part_oid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
         UNION ALL
+        -- Before PostgreSQL 15, the column has the dependencies of its expression.
+        SELECT refclassid, refobjid FROM pg_depend
+        WHERE catalog_oid = 'pg_attrdef'::regclass AND (classid, objid, objsubid) = ('pg_class'::regclass, table_oid, column_number)
+          AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+        UNION ALL
         SELECT named.catalog_oid, named.oid FROM (
             SELECT regexp_replace(' ' || lower(prosrc) || ' ', '\W+', ' ', 'g') AS body_words
             FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
