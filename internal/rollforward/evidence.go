@@ -32,6 +32,8 @@ type evidence struct {
 	canDecode bool
 	// switchLSN is where the primary left the anchor's timeline, or zero if it did not.
 	switchLSN change.LSN
+	// isSwitchUnknown is set if it did, and the server does not tell where. Only the slot is then evidence.
+	isSwitchUnknown bool
 	// replayLSN is the end of the WAL that this run of the server replayed, if the anchor is of an earlier run. The
 	// primary holds no logged transaction from there on.
 	replayLSN change.LSN
@@ -77,6 +79,9 @@ func (r *attempt) collectEvidence(ctx context.Context) (found evidence, err erro
 		return found, nil
 	}
 	found.switchLSN, err = recovery.ReadSwitchLSN(ctx, r.env.GetDatabase(), r.Anchor.Timeline, timeline)
+	if found.isSwitchUnknown = errors.Is(err, recovery.ErrHistoryRefused); found.isSwitchUnknown {
+		return found, nil
+	}
 	return found, err
 }
 
@@ -106,6 +111,10 @@ func (r *attempt) proveContinuity(ctx context.Context, prefersSlot bool) error {
 	switch endLSN := r.End.Cursor.CommitLSN; {
 	case err != nil:
 		return err
+	case found.isSwitchUnknown && found.canDecode:
+		return r.decodeEnd(ctx)
+	case found.isSwitchUnknown:
+		return errUnproven
 	case endLSN < found.switchLSN:
 		if endLSN < found.loggedLSN {
 			return nil

@@ -69,6 +69,9 @@ func (r *attempt) findFork(ctx context.Context) (change.Position, error) {
 			return fork, err
 		}
 	}
+	if found.isSwitchUnknown {
+		return 0, fmt.Errorf("%w: it has no slot, and refuses TIMELINE_HISTORY, so its last transaction is unknown", ErrDiverged)
+	}
 	var fork change.Position
 	if found.switchLSN == 0 {
 		fork, err = r.findForkOnAnchorTimeline(ctx, found)

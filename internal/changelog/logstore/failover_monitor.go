@@ -73,7 +73,10 @@ func (m *failoverMonitor) observeServer(ctx context.Context, querier postgres.Qu
 	}
 	if previous.FlushedLSN != 0 && next.Timeline > previous.Timeline {
 		switchLSN, err := recovery.ReadSwitchLSN(ctx, m.env.GetDatabase(), previous.Timeline, next.Timeline)
-		if err != nil && !errors.Is(err, recovery.ErrUnrelatedTimeline) {
+		if errors.Is(err, recovery.ErrHistoryRefused) {
+			m.env.Logger.Warn("cannot tell whether the promoted standby, which was late, has the former primary's WAL", "error", err)
+			switchLSN = previous.FlushedLSN
+		} else if err != nil && !errors.Is(err, recovery.ErrUnrelatedTimeline) {
 			return // The record stays, so the next call reads the history again.
 		}
 		if switchLSN < previous.FlushedLSN {

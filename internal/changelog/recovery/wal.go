@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -42,6 +43,9 @@ var ErrUnrelatedTimeline = errors.New("does not descend from timeline")
 
 // noRecoveryTarget is the reason that PostgreSQL records, untranslated, for a timeline that began at the end of the WAL.
 const noRecoveryTarget = "no recovery target specified"
+
+// ErrHistoryRefused reports a server that does not tell where its timelines began, as some managed services do not.
+var ErrHistoryRefused = errors.New("the server refuses TIMELINE_HISTORY")
 
 // timelineSwitch is a line of a timeline's history.
 type timelineSwitch struct {
@@ -95,6 +99,9 @@ func readTimelineHistory(ctx context.Context, database postgres.Database, timeli
 	}
 	defer postgres.Close(connection)
 	history, err := pglogrepl.TimelineHistory(ctx, connection, timeline)
+	if code := postgres.GetSQLState(err); code == pgerrcode.InsufficientPrivilege || code == pgerrcode.FeatureNotSupported {
+		err = fmt.Errorf("%w: %w", ErrHistoryRefused, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the history of timeline %d: %w", timeline, err)
 	}

@@ -294,6 +294,10 @@ BEGIN
     unguarded_object_count := lagproof.count_unguarded_objects() WHERE payload ->> 'tag' = 'DROP OWNED';
     PERFORM lagproof.drop_expected_extensions(payload) WHERE payload ->> 'tag' = 'DROP OWNED';
     payload := lagproof.adapt_to_missing_objects(payload);
+    -- PostgreSQL 13 cannot replace a trigger, and the table has this one already.
+    IF current_setting('server_version_num')::integer < 140000 AND payload ->> 'statement' ~ '^CREATE OR REPLACE TRIGGER "?lagproof_' THEN
+        payload := payload || '{"statement": ""}';
+    END IF;
     PERFORM lagproof.adopt_validation(payload) WHERE payload ->> 'tag' = 'ALTER TABLE' AND payload ->> 'statement' ~* '\mVALIDATE\M';
     PERFORM lagproof.execute_with_sequences('SELECT lagproof.execute_with_fallbacks($1)', lagproof.adopt_index_builds(payload));
     IF unguarded_object_count IS NOT NULL AND lagproof.count_unguarded_objects() < unguarded_object_count THEN
