@@ -95,7 +95,7 @@ func (o *cutoverOptions) switchPrimary(command *cobra.Command, operator *cutover
 	return o.printResult(command, outcome, func(output io.Writer) {
 		fmt.Fprintf(output, "Site %s is the primary at epoch %d.\n", outcome.PrimarySite, outcome.Epoch)
 		printMovedSlots(output, outcome)
-		if pause := outcome.GetPause(); pause > 0 {
+		if pause := outcome.GetClientPause(); pause > 0 {
 			fmt.Fprintf(output, "Writes were paused for %s. To roll back: lagproof cutover --to %s\n",
 				pause.Round(time.Millisecond), outcome.SourceSite)
 		}

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"lagproof.dev/lagproof/internal/config"
+	"lagproof.dev/lagproof/internal/coordinator"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/topology"
@@ -23,6 +25,8 @@ const (
 	// hookOutputTimeout bounds the wait for a hook's output, which a child that it left behind keeps open.
 	hookOutputTimeout  = 100 * time.Millisecond
 	maxHookOutputBytes = 500
+	// ownerProbeTimeout is how long the node of the pending hooks may be silent before another runs them.
+	ownerProbeTimeout = 3 * time.Second
 )
 
 // runHook does nothing if arguments is empty. At its timeout it kills the program's process group.
@@ -166,8 +170,7 @@ func (d *Driver) superviseHooks(ctx context.Context) error {
 		return err
 	}
 	owner, _ := d.environment.Config.FindNode(observed.PendingHooks.Node)
-	// An unreachable owner counts as stopped.
-	_, _ = waitIdleEndpoint.Call(ctx, d.environment.Client, owner, rpc.Empty{})
+	d.waitUntilIdleOrSilent(ctx, owner)
 	d.runningCount.Update(func(count *int) { *count++ })
 	defer d.runningCount.Update(func(count *int) { *count-- })
 	claimed, err := store.Update(ctx, func(state *topology.State) error {
@@ -185,6 +188,24 @@ func (d *Driver) superviseHooks(ctx context.Context) error {
 		return err
 	}
 	return completeHooks(ctx, d.environment, claimed, claimed.PendingHooks.PausedSite, claimed.PendingHooks.MayHaveOrphan)
+}
+
+// waitUntilIdleOrSilent gives up on a suspended owner sooner than a call would, because the pooler's clients are waiting.
+func (d *Driver) waitUntilIdleOrSilent(ctx context.Context, owner config.Node) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for host.Sleep(ctx, preconditionPollInterval) == nil {
+			probeContext, cancelProbe := context.WithTimeout(ctx, ownerProbeTimeout)
+			_, err := coordinator.ConfiguredSitesEndpoint.Call(probeContext, d.environment.Client, owner, rpc.Empty{})
+			if cancelProbe(); err != nil {
+				return
+			}
+		}
+	}()
+	// An unreachable owner counts as stopped.
+	_, _ = waitIdleEndpoint.Call(ctx, d.environment.Client, owner, rpc.Empty{})
 }
 
 // waitForHooks returns once no hook of attempt is pending.

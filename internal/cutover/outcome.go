@@ -45,6 +45,16 @@ func (o Outcome) GetPause() time.Duration {
 	return time.Duration(o.StepMilliseconds[stepOpen]) * time.Millisecond
 }
 
+// GetClientPause returns the longest time for which a gateway held its clients, or GetPause if that is all that is known.
+// GetPause includes the hold of gateways without clients, and the target's first synchronous commit.
+func (o Outcome) GetClientPause() time.Duration {
+	timing, isMeasured := o.Timings["gateway_pause"]
+	if _, hasHooks := o.Timings["pause_hook"]; !isMeasured || hasHooks {
+		return o.GetPause()
+	}
+	return time.Duration(timing.MaxMilliseconds * float64(time.Millisecond))
+}
+
 func newOutcome(state topology.State) Outcome {
 	outcome := Outcome{Cutover: state.Cutover, Epoch: state.Epoch, PrimarySite: state.PrimarySite}
 	if start, _ := state.FindEpochStart(state.Epoch); start.Attempt == state.Cutover.Attempt {

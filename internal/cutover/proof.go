@@ -26,7 +26,7 @@ const (
 	// changedDuringAttempt is part of each reason for an abort after which the next attempt ChecksInHold.
 	changedDuringAttempt = "changed during the attempt"
 	// transientConditionTimeout is how long an attempt repeats the check of a shard.
-	transientConditionTimeout = 5 * time.Second
+	transientConditionTimeout = 8 * time.Second
 )
 
 // Assessment is what the statuses of some copies say about a cutover.

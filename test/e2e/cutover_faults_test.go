@@ -60,6 +60,7 @@ func TestCutoverSurvivesFaultAtEachStep(t *testing.T) {
 				t.Logf("step %s: exit status %d; primary %s; writable %s after the recovery",
 					step, result.ExitStatus, fixture.source, time.Since(recoveryTime))
 				fixture.load.WaitForCommits(20)
+				fixture.requireSequenceFollowsPrimary()
 			}
 			fixture.CutOver(fixture.target)
 			fixture.stopAndVerify()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
@@ -19,7 +20,7 @@ import (
 var primaryCapableSites = []string{"onprem", "cloud-a"}
 
 // cutoverSteps are the points at which cutoverFixture.runUntilStep can suspend an attempt.
-var cutoverSteps = []string{"prepare", "hold", "close", "ready", "vote", "open", "demote"}
+var cutoverSteps = []string{"prepare", "drain", "hold", "close", "stop_sequences", "ready", "vote", "open", "demote"}
 
 // cutoverFixture is a verified cluster of two shards under load, through the gateway and directly.
 type cutoverFixture struct {
@@ -28,7 +29,8 @@ type cutoverFixture struct {
 	load  *harness.Load
 	probe *writeProbe
 	// source is the primary site as of the last waitUntilWritable, and target the other capable site.
-	source, target string
+	source, target    string
+	lastSequenceValue int64
 }
 
 // suspendedCutover is a cutover command whose attempt waits at a step on shard 1. Shard 0 proceeds as far as it can.
@@ -45,6 +47,8 @@ func startCutoverFixture(t *testing.T, arguments ...string) *cutoverFixture {
 	for shardIndex := range 2 {
 		pgtest.Exec(t, cluster.GetDSN(shardIndex, "onprem"), probeSchemaSQL)
 	}
+	// With so many, the source locks its sequences in the pause, and narrows them after the decision.
+	pgtest.Exec(t, cluster.GetDSN(1, "onprem"), "DO $$ BEGIN FOR i IN 1..120 LOOP EXECUTE 'CREATE SEQUENCE counter_' || i; END LOOP; END $$")
 	cluster.MustRun("start")
 	cluster.RequireMatch()
 	return &cutoverFixture{
@@ -83,6 +87,13 @@ func (f *cutoverFixture) blockStep(step string) (resume func(), isReached func()
 	case "prepare":
 		return f.beginTransaction(targetDSN, "SELECT pg_current_xact_id()"),
 			func() bool { return pgtest.QueryValue[bool](f.t, targetDSN, isLockAwaitedSQL, "transactionid") }
+	case "drain":
+		return f.blockDrain()
+	case "stop_sequences":
+		sourceDSN := f.GetDSN(1, f.source)
+		return f.beginTransaction(sourceDSN, "SELECT pg_sequence_last_value('counter_60')"), func() bool {
+			return pgtest.QueryValue[bool](f.t, sourceDSN, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = 'counter_60'::regclass)")
+		}
 	case "hold":
 		return f.beginTransaction(f.GetGatewayDSN(1), "SELECT 1"), func() bool { return !f.isGatewayAdmitting(0) }
 	}
@@ -101,6 +112,42 @@ func (f *cutoverFixture) blockStep(step string) (resume func(), isReached func()
 		point.phase))
 	return f.beginTransaction(dsn, "SELECT pg_advisory_xact_lock(1)"),
 		func() bool { return pgtest.QueryValue[bool](f.t, dsn, isStepBlockedSQL) }
+}
+
+// blockDrain opens two sessions that have run only a long transaction. One blocks the drain, which holds the other.
+func (f *cutoverFixture) blockDrain() (resume func(), isReached func() bool) {
+	blocker, held := pgtest.Connect(f.t, f.GetGatewayDSN(1)), pgtest.Connect(f.t, f.GetGatewayDSN(1))
+	const longSQL = "SELECT pg_sleep(1)"
+	_, err := blocker.Exec(f.t.Context(), longSQL)
+	require.NoError(f.t, err)
+	_, err = held.Exec(f.t.Context(), longSQL)
+	require.NoError(f.t, err)
+	_, err = blocker.Exec(f.t.Context(), "BEGIN")
+	require.NoError(f.t, err)
+	return func() { postgres.Close(blocker) }, func() bool {
+		ctx, cancel := context.WithTimeout(f.t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := held.Exec(ctx, longSQL)
+		return err != nil
+	}
+}
+
+// requireSequenceFollowsPrimary takes the next value of a sequence at the primary, which the other site must refuse.
+func (f *cutoverFixture) requireSequenceFollowsPrimary() {
+	const takeValueSQL = "SELECT nextval('counter_120')"
+	value := pgtest.QueryValue[int64](f.t, f.GetDSN(1, f.source), takeValueSQL)
+	require.Greater(f.t, value, f.lastSequenceValue)
+	f.lastSequenceValue = value
+	harness.WaitUntil(f.t, "the replica refuses nextval", func() bool {
+		connection, err := pgx.Connect(f.t.Context(), f.GetDSN(1, f.target))
+		if err != nil {
+			return false
+		}
+		defer postgres.Close(connection)
+		_, err = connection.Exec(f.t.Context(), takeValueSQL)
+		require.Error(f.t, err, "a replica has returned a value")
+		return postgres.GetSQLState(err) == pgerrcode.SequenceGeneratorLimitExceeded
+	})
 }
 
 // beginTransaction leaves a transaction open after sql until the returned function disconnects.

@@ -10,6 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
+	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/verify/digestindex"
 )
 
@@ -322,8 +323,8 @@ func (s *scheduler) recordFailureLocked(failed job, err error) {
 	if errors.Is(err, errUnreadablePages) {
 		next.delay = unreadableRetryDelay
 	}
-	if errors.Is(err, digestindex.ErrTableDropped) {
-		// The hasher is about to replace the table.
+	if errors.Is(err, digestindex.ErrTableDropped) || fence.IsRefusal(err) {
+		// The hasher is about to replace the table, or a cutover has closed the fence.
 		next.message = ""
 	} else if next.message != previous.message {
 		s.service.env.Logger.Warn("operation failed and will be retried", "operation", "scrub", "error", next.message)
