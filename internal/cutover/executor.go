@@ -256,32 +256,29 @@ func (e *executor) prepareWithinTimeout(ctx context.Context) error {
 
 // prepareAttempt does everything that needs no pause. The conditions follow the slots, whose creation can take long.
 func (e *executor) prepareAttempt(ctx context.Context) error {
-	if err := e.prepareCluster(ctx); err != nil {
-		return err
-	}
-	if err := e.installFences(ctx); err != nil {
-		return err
-	}
-	if err := e.expireLeases(ctx); err != nil {
-		return err
-	}
-	if err := e.establishReadiness(ctx); err != nil {
-		return err
-	}
-	// A gateway that has started meanwhile has clients, whose writes the fence would refuse.
-	gatewayContext, cancel := context.WithTimeout(ctx, prepareTimeout)
-	defer cancel()
-	if err := e.gateways.prepareSessions(gatewayContext, min(e.request.MaxPause, optionalStepTimeout)); err != nil {
-		return err
-	}
-	if err := e.checkVerdictLatency(ctx); err != nil {
-		return err
-	}
-	// This holds short transactions, so only the record of the hooks follows it.
-	if err := e.gateways.drainSessions(ctx, true); err != nil {
-		return err
+	for _, step := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"cluster", e.prepareCluster}, {"fences", e.installFences}, {"leases", e.expireLeases},
+		{"conditions", e.establishReadiness}, {"gateways", e.prepareLateGateways}, {"trial", e.checkVerdictLatency},
+		// This holds short transactions, so only the record of the hooks follows it.
+		{"drain", func(ctx context.Context) error { return e.gateways.drainSessions(ctx, true) }},
+	} {
+		startTime := time.Now()
+		err := step.run(ctx)
+		if e.timings.addDuration("prepare_"+step.name, "", time.Since(startTime)); err != nil {
+			return err
+		}
 	}
 	return e.recordPendingHooks(ctx)
+}
+
+// prepareLateGateways adds each gateway that has started meanwhile. It has clients, whose writes the fence would refuse.
+func (e *executor) prepareLateGateways(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	return e.gateways.prepareSessions(ctx, min(e.request.MaxPause, optionalStepTimeout))
 }
 
 // prepareCluster also leaves an idle connection to each node that the pause will call.

@@ -33,6 +33,25 @@ func TestPromotionKeepsASequenceWithinItsColumns(t *testing.T) {
 	})
 }
 
+func TestPromotionKeepsASequenceWithinCheckConstraintsAndLateBoundDefaults(t *testing.T) {
+	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
+		agent := database.connectAgent()
+		require.NoError(t, execute(agent, `SET search_path = public; CREATE SEQUENCE late; CREATE SEQUENCE coded; CREATE SEQUENCE hashed;
+			CREATE DOMAIN code AS bigint CHECK (VALUE < 1000);
+			CREATE TABLE invoice (
+				"Number" serial CHECK ("Number" <= 999999), ranged bigint GENERATED ALWAYS AS IDENTITY CHECK (ranged BETWEEN 1 AND 9999),
+				code code DEFAULT nextval('coded'), padded text DEFAULT lpad(nextval('late'::text)::text, 4, '0'),
+				either serial CHECK (either < 10 OR either > 20), bucket int DEFAULT nextval('hashed') % 8 CHECK (bucket < 8));
+			RESET search_path`))
+		require.NoError(t, pgx.BeginFunc(t.Context(), agent, func(transaction pgx.Tx) error {
+			_, err := fence.AdvanceSequences(t.Context(), transaction, fence.SequenceHistory{}, 1_000_000)
+			return err
+		}))
+		require.Equal(t, "(500001,5001,501,5001,1000002,2) 1000002", pgtest.QueryValue[string](t, database.DSN(),
+			"INSERT INTO invoice DEFAULT VALUES RETURNING invoice::text || ' ' || currval('hashed')"))
+	})
+}
+
 func TestPromotionContinuesAWrappedSequenceAfterThePrimarysSample(t *testing.T) {
 	runOnEachVersion(t, fence.Options{}, func(t *testing.T, database fixture) {
 		agent := database.connectAgent()
@@ -141,6 +160,8 @@ func TestPromotionKeepsASequenceWithinItsFormat(t *testing.T) {
 			{"text DEFAULT to_char(nextval(%s)::int, 'FM00-000.00')", "50-001.00"},
 			{"varchar(10) DEFAULT 'INV-' || nextval(%s)::varchar", "INV-500001"},
 			{"varchar(10) DEFAULT concat('INV-', nextval(%s), 'x'::varchar)", "INV-50001x"},
+			{"text DEFAULT ('INV-' || nextval(%s))::varchar(10)", "INV-500001"},
+			{"text DEFAULT 'N' || nextval(%s)::smallint", "N16385"},
 			{"text DEFAULT lpad((nextval(%s) / 1000)::text, 4, '0')", "1000"},
 			{"text DEFAULT to_char(nextval(%s), '9.9EEEE')", " 1.0e+06"},
 			{"varchar(12) DEFAULT replace(nextval(%s)::text, 'constant', '')", "1000002"},

@@ -191,19 +191,56 @@ RETURNS TABLE (sequence_oid oid, atttypid oid, typoutput regproc, modifier integ
     JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid
 $$;
 
+-- list_sequence_expressions returns each default that uses a sequence, with # in place of its nextval. It takes a name that is
+-- bound at each call for that of every such sequence, because the callers' search paths are unknown.
+CREATE OR REPLACE FUNCTION lagproof.list_sequence_expressions()
+RETURNS TABLE (sequence_oid oid, adrelid oid, adnum smallint, printed_expression text) LANGUAGE sql STABLE
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
+    WITH printed AS MATERIALIZED (
+        -- A relation's OID would make pg_get_expr lock it. Only a generated column's expression needs one.
+        SELECT pg_attrdef.oid, adrelid, adnum, pg_get_expr(CASE WHEN attgenerated = '' THEN adbin END, 0) AS expression
+        FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+        WHERE strpos(adbin::text, format(':funcid %s ', 'nextval'::regproc::oid)) > 0
+    )
+    SELECT seqrelid, adrelid, adnum, replace(expression, format('nextval(''%s''::regclass)', replace(seqrelid::regclass::text, '''', '''''')), '#')
+    FROM pg_sequence JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
+    JOIN printed ON (classid, objid) = ('pg_attrdef'::regclass, printed.oid)
+    UNION ALL
+    SELECT pg_class.oid, adrelid, adnum, replace(expression, call[1], '#')
+    FROM printed, regexp_matches(expression, '(nextval[(][(]''(?:(\w+)[.])?(\w+)''::text[)]::regclass[)])', 'g') AS call, pg_class
+    WHERE relkind = 'S' AND relname = lower(call[3])::name AND coalesce(relnamespace = to_regnamespace(call[2]), call[2] IS NULL)
+$$;
+
+-- list_sequence_bounds returns the largest values that a cast to an integer type around a sequence's value allows, and
+-- the check constraints of a column or domain that stores the value unchanged.
+CREATE OR REPLACE FUNCTION lagproof.list_sequence_bounds()
+RETURNS TABLE (sequence_oid oid, max_value bigint) LANGUAGE sql STABLE
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
+    WITH used AS MATERIALIZED (SELECT * FROM lagproof.list_sequence_expressions()), constrained AS MATERIALIZED (
+        SELECT sequence_oid, pg_constraint.oid, CASE WHEN conrelid = 0 THEN 'VALUE' ELSE quote_ident(attname) END AS operand FROM (
+            SELECT sequence_oid, adrelid, adnum FROM used WHERE printed_expression = '#'
+            UNION SELECT objid, refobjid, refobjsubid FROM pg_depend JOIN pg_sequence ON seqrelid = objid
+            WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i') AS stored
+        JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+        JOIN pg_constraint ON contype = 'c' AND (conrelid = attrelid AND attnum = ANY (conkey) OR contypid = atttypid))
+    SELECT sequence_oid, CASE cast_type[1] WHEN 'smallint' THEN 32767 ELSE 2147483647 END
+    FROM used, regexp_matches(printed_expression, '(?<!\w)[(]#[)]::(smallint|integer)', 'g') AS cast_type
+    UNION ALL
+    SELECT sequence_oid, comparison[2]::bigint - (comparison[1] = '<')::integer
+    FROM constrained, replace(pg_get_constraintdef(constrained.oid), '(' || operand || ' ', '(# ') AS definition,
+        regexp_matches(definition, '[(]# (<=?) [('']?([0-9]{1,18})(?:[)'']::[a-z]+)?[)]', 'g') AS comparison
+    WHERE definition !~ '\m(OR|CASE|IS|NOT(?! VALID))\M'
+$$;
+
 -- list_sequence_formats returns how many digits a default leaves to a sequence: the width of an lpad, rpad, left, right,
--- to_char or cast around the value, and that of its column without the constants, if it only concatenates those and the value.
+-- to_char or cast around the value, and that of its column or outermost cast without the constants, if it only concatenates those and the value.
 -- It runs no such expression.
 CREATE OR REPLACE FUNCTION lagproof.list_sequence_formats()
 RETURNS TABLE (sequence_oid oid, digit_count integer) LANGUAGE sql STABLE
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
-    SELECT seqrelid, digit_count
-    FROM pg_sequence JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
-    JOIN pg_attrdef ON (classid, objid) = (pg_attrdef.tableoid, pg_attrdef.oid)
+    SELECT sequence_oid, digit_count
+    FROM lagproof.list_sequence_expressions()
     JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_type ON pg_type.oid = atttypid,
-        -- A relation's OID would make pg_get_expr lock it. Only a generated column's expression needs one.
-        replace(pg_get_expr(CASE WHEN attgenerated = '' THEN adbin END, 0),
-            format('nextval(''%s''::regclass)', replace(seqrelid::regclass::text, '''', '''''')), '#') AS printed_expression,
         -- Of a cast to a string or integer type, only the parentheses around its operand remain.
         regexp_replace(printed_expression, '::(text|bpchar|character varying|character|smallint|integer|bigint|numeric)\M([(][0-9]+[)])?', '', 'g') AS expression,
         regexp_replace(substring(expression, 'to_char[(]+#[)]*, ''((?:[^'']|'''')*)'''), '"(\\.|[^"\\])*"', '', 'g') AS number_format,
@@ -213,9 +250,9 @@ SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET q
             substring(printed_expression, '[(]#(?:[)]::[a-z ]+)*[)]::character(?: varying)?[(]([0-9]{1,2})[)]')::integer,
             -- The digits after a period, D or V are not those of the value's integer part.
             CASE WHEN number_format !~* 'EEEE' THEN length(regexp_replace(number_format, '[.DdVv].*|[^09]', '', 'g')) END,
-            CASE WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc)
-                AND regexp_replace(expression, '''[^'']*''|concat[(]|[()|, ]', '', 'g') = '#'
-            THEN nullif(greatest(atttypmod, typtypmod), -1) - 4
+            CASE WHEN regexp_replace(expression, '''[^'']*''|concat[(]|[()|, ]', '', 'g') = '#'
+            THEN least(CASE WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc) THEN nullif(greatest(atttypmod, typtypmod), -1) - 4 END,
+                    substring(printed_expression, '[)]::character(?: varying)?[(]([0-9]{1,2})[)]$')::integer)
                 - (SELECT sum(length(constant[1]))::integer FROM regexp_matches(expression, '''([^'']*)''', 'g') AS constant) END
         ]) AS digit_count
 $$;
@@ -224,15 +261,18 @@ $$;
 CREATE OR REPLACE FUNCTION lagproof.list_sequence_limits()
 RETURNS TABLE (sequence_oid oid, limits bigint[]) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT sequence_oid, array_agg(max_value) FROM (
-        -- The modifier of numeric has the precision in its upper 16 bits, and the signed scale in its lower 11 bits.
-        SELECT sequence_oid, typoutput, CASE WHEN typoutput = 'numeric_out'::regproc THEN (modifier >> 16) - (((modifier & 2047) # 1024) - 1024)
-            WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc) THEN modifier END
-        FROM lagproof.list_sequence_defaults()
-        UNION ALL SELECT sequence_oid, NULL, digit_count FROM lagproof.list_sequence_formats()
-    ) AS width (sequence_oid, typoutput, digit_count),
-        LATERAL (SELECT CASE WHEN typoutput = 'int2out'::regproc THEN 32767 WHEN typoutput = 'int4out'::regproc THEN 2147483647
-            WHEN digit_count BETWEEN 1 AND 18 THEN repeat('9', digit_count)::bigint END) AS capacity (max_value)
-    WHERE max_value IS NOT NULL GROUP BY sequence_oid
+        SELECT sequence_oid, CASE WHEN typoutput = 'int2out'::regproc THEN 32767 WHEN typoutput = 'int4out'::regproc THEN 2147483647
+            WHEN digit_count BETWEEN 1 AND 18 THEN repeat('9', digit_count)::bigint END
+        FROM (
+            -- The modifier of numeric has the precision in its upper 16 bits, and the signed scale in its lower 11 bits.
+            SELECT sequence_oid, typoutput, CASE WHEN typoutput = 'numeric_out'::regproc THEN (modifier >> 16) - (((modifier & 2047) # 1024) - 1024)
+                WHEN typoutput IN ('varcharout'::regproc, 'bpcharout'::regproc) THEN modifier END
+            FROM lagproof.list_sequence_defaults()
+            UNION ALL SELECT sequence_oid, NULL, digit_count FROM lagproof.list_sequence_formats()
+        ) AS width (sequence_oid, typoutput, digit_count)
+        UNION ALL SELECT * FROM lagproof.list_sequence_bounds()
+    ) AS capacity (sequence_oid, max_value)
+    WHERE max_value > 0 GROUP BY sequence_oid
 $$;
 
 -- list_estimated_sequences returns the sequences whose latest value may be in no integer column.
