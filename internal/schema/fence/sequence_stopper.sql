@@ -2,34 +2,31 @@
 CREATE OR REPLACE FUNCTION lagproof.lock_closed_fence(expected_attempt bigint)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM FROM lagproof.fence WHERE mode = 'closed' AND attempt = expected_attempt FOR UPDATE;
+    PERFORM FROM lagproof.fence WHERE mode = 'closed' AND attempt = expected_attempt FOR SHARE;
     IF NOT FOUND THEN
         RAISE 'the fence is not closed for attempt %', expected_attempt;
     END IF;
 END $$;
 
 -- lock_sequences takes the exclusive lock of each sequence, which LOCK TABLE refuses. Naming the present owner writes
--- nothing. lagproof's event triggers would take five times as long, so this transaction alone runs without them.
-CREATE OR REPLACE FUNCTION lagproof.lock_sequences(relation_oids oid[])
+-- nothing. lagproof's event triggers would take five times as long, so the transaction that is_first runs without them. Only one can.
+CREATE OR REPLACE FUNCTION lagproof.lock_sequences(relation_oids oid[], is_first boolean)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     trigger_names name[] := ARRAY(
         SELECT evtname FROM pg_event_trigger JOIN pg_proc ON pg_proc.oid = evtfoid
-        WHERE pronamespace = 'lagproof'::regnamespace AND evtenabled = 'A' AND evttags IS NULL AND evtevent LIKE 'ddl%'
+        WHERE is_first AND pronamespace = 'lagproof'::regnamespace AND evtenabled = 'A' AND evttags IS NULL AND evtevent LIKE 'ddl%'
             AND pg_has_role(evtowner, 'USAGE'));
     trigger_name name;
-    statements text;
+    statement text;
 BEGIN
     -- A replayed statement shares this lock, so it waits before it locks a row of lagproof.stopped_sequence.
-    PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, 'lagproof.stopped_sequence'::regclass::integer);
+    PERFORM pg_advisory_xact_lock('pg_class'::regclass::integer, 'lagproof.stopped_sequence'::regclass::integer) WHERE is_first;
     FOREACH trigger_name IN ARRAY trigger_names LOOP
         EXECUTE format('ALTER EVENT TRIGGER %I DISABLE', trigger_name);
     END LOOP;
-    FOR statements IN
-        SELECT string_agg(format('ALTER SEQUENCE %s OWNER TO %s', oid::regclass, relowner::regrole), ';')
-        FROM unnest(relation_oids) WITH ORDINALITY AS listed (oid, ordinal) JOIN pg_class USING (oid) GROUP BY ordinal / 100
-    LOOP
-        EXECUTE statements;
+    FOR statement IN SELECT format('ALTER SEQUENCE %s OWNER TO %s', oid::regclass, relowner::regrole) FROM pg_class WHERE oid = ANY (relation_oids) LOOP
+        EXECUTE statement;
     END LOOP;
     FOREACH trigger_name IN ARRAY trigger_names LOOP
         EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', trigger_name);
@@ -49,6 +46,7 @@ RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     INSERT INTO lagproof.stopped_sequence
     SELECT relation, seqstart, seqmin, seqmax, false, last_value, is_called, false
     FROM unnest(relation_oids, last_values, called_flags) AS state (relation, last_value, is_called) JOIN pg_sequence ON seqrelid = relation
+    WHERE seqrelid = ANY (relation_oids)
 $$;
 
 -- restore_locked_sequences undoes that when the source reopens. It leaves a sequence that was not exhausted as it is.

@@ -3,6 +3,7 @@ package fence_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,8 +32,8 @@ func (f fixture) loadSequences() []catalog.Sequence {
 	return sequences
 }
 
-// createManySequencesSQL makes a SequenceStopper lock the sequences instead of narrowing them.
-const createManySequencesSQL = `DO $$ BEGIN FOR i IN 1..150 LOOP EXECUTE 'CREATE SEQUENCE public.s' || i; END LOOP; END $$`
+// createManySequencesSQL makes a SequenceStopper lock the sequences instead of narrowing them, in two chunks.
+const createManySequencesSQL = `DO $$ BEGIN FOR i IN 1..250 LOOP EXECUTE 'CREATE SEQUENCE public.s' || i; END LOOP; END $$`
 
 // newStopper returns a stopper of attempt 1 that has read the sequences.
 func (f fixture) newStopper() *fence.SequenceStopper {
@@ -89,7 +90,8 @@ func TestLockedSequencesStayExhaustedWithoutTheirSessionUntilTheFenceReopens(t *
 
 func TestLockedSequencesRefuseSetvalOnceTheirLocksAreReleasedAfterACommit(t *testing.T) {
 	runOnEachVersion(t, fence.Options{IsPrimary: true}, func(t *testing.T, database fixture) {
-		require.NoError(t, execute(database.connectAgent(), "CREATE PUBLICATION lagproof;"+createManySequencesSQL))
+		// So many take two sessions.
+		require.NoError(t, execute(database.connectAgent(), "CREATE PUBLICATION lagproof;"+strings.Replace(createManySequencesSQL, "250", "1500", 1)))
 		original := database.loadSequences()
 		require.NoError(t, database.applyTransition(newCloseTransition(testTimeout)))
 		stopper := database.newStopper()
@@ -97,8 +99,10 @@ func TestLockedSequencesRefuseSetvalOnceTheirLocksAreReleasedAfterACommit(t *tes
 		require.NoError(t, err)
 		database.setState(fence.State{Mode: fence.ModeReplica, Epoch: 2, Attempt: 1, Phase: fence.PhaseCommitted})
 		require.NoError(t, stopper.Narrow(t.Context()))
-		err = execute(database.connect("superuser"), "SELECT setval('s150', 1)")
-		require.Equal(t, pgerrcode.NumericValueOutOfRange, postgres.GetSQLState(err))
+		for _, name := range []string{"s1", "s300", "s1500"} {
+			err = execute(database.connect("superuser"), "SELECT setval('"+name+"', 1)")
+			require.Equal(t, pgerrcode.NumericValueOutOfRange, postgres.GetSQLState(err), name)
+		}
 		require.Equal(t, original, database.loadSequences())
 	})
 }
