@@ -14,4 +14,4 @@ because a margin that is too small repeats values.
 trial values, as lagproof's role and with any side effects; this was not tried. A `MAXVALUE` on the sequence, or a smaller `--sequence-margin`,
 avoids it, and `setval` ends it.
 
-**Tests.** `TestPromotionKeepsASequenceWithinItsFormat`. `cutover/promote_exceeds_check_constraint` in `test/knownbugs` is expected to fail.
+**Tests.** `TestPromotionKeepsASequenceWithinItsFormat`. A comparison in a check constraint was added later. `cutover/promote_exceeds_trigger_limit` in `test/knownbugs` is expected to fail.

@@ -12,6 +12,6 @@ concatenation. `rpad`, `left`, `right` and a cast to `varchar(N)` also truncate 
 **What remains.** Arithmetic or another function between `nextval` and the truncation, and a code that a function, a trigger or a domain's default builds.
 Those can still repeat or fail. Their limit follows only from running the application's code with trial values; this was not tried.
 The tester of this fix, a model, showed the same for `nextval('name'::text)`, a cast to `smallint` and a cast around a concatenation
-(`cutover/promote_ignores_cast_and_late_bound_nextval`); no fix was tried. A `MAXVALUE` on the sequence avoids it.
+(since fixed by `lagproof.list_sequence_expressions` and `list_sequence_bounds`). A `MAXVALUE` on the sequence avoids it.
 
 **Test.** `TestPromotionKeepsASequenceWithinItsFormat`.

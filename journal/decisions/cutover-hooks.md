@@ -13,3 +13,9 @@ where a write succeeds. Without a quorum the driver resumes at once, since a sou
 
 PgBouncer's console cannot change a database's host, but it accepts `SET conffile` and `RELOAD`. So the recipe needs no access to the
 pooler's files. Nothing was measured.
+
+## Hooks that end late
+
+The independent check found two lasting outages. A pause hook outlived its crashed node and took effect after the successor's resume, and
+the switch of a suspended node ran after a rollback. A hook is now killed with its node, a successor repeats its work after `hook_timeout`,
+and a node whose switch names a former primary records the hooks as pending again.

@@ -112,3 +112,9 @@ for the table on the server that it follows, which locks the table while it runs
 
 After the repair of a lost page, a standby still has that page and receives its rows a second time. The scrub therefore compares
 each repaired table at once, and rewrites it if the standby differs. A table above `repair.max_rewrite_size` is reported instead.
+
+## A rollback and the old primary's indexes
+
+Only replicas check their indexes, so a rollback waited for the former primary's: 2 minutes at 13 GB, and about a day at the design point.
+Checking them before the cutover would hold long snapshots on the primary. A rollback now accepts an unchecked index if the same run of the
+server was the primary within `scrub.max_age`, because the application was using it until then. Damage that the check has found still blocks.
