@@ -175,6 +175,7 @@ func (e *endpoint) abandonDrain(current *drain, duration time.Duration) error {
 	processIDs := e.route.Load().listProcessIDs(func(client *session) bool {
 		return client.permit != nil && client.isDrainedFirstLocked(current)
 	})
+	e.discountStalls()
 	current.end()
 	if len(current.openings) > 0 && current.precedesHold.Load() {
 		e.mutex.Lock()
@@ -205,6 +206,7 @@ func (e *endpoint) getHoldTimeout(roles roleHistories, maxPause time.Duration) (
 // recordHoldBlockers makes the next drain hold the open transactions' sessions or openings, unless they may be long ones
 // of a session that mostly runs short ones.
 func (e *endpoint) recordHoldBlockers() {
+	e.discountStalls()
 	openings := e.listBlockingOpenings()
 	needsOpenings := len(openings) > 0
 	for _, client := range e.listSessions() {
@@ -220,6 +222,17 @@ func (e *endpoint) recordHoldBlockers() {
 	defer e.mutex.Unlock()
 	if needsOpenings && time.Since(e.blockers.failureTime) > evidenceLifetime {
 		e.blockers.openings, e.blockers.recordTime = openings, time.Now()
+	}
+}
+
+// discountStalls keeps a transaction that has been waiting for a held one of its client from counting as long.
+func (e *endpoint) discountStalls() {
+	for _, client := range e.listSessions() {
+		client.runLocked(func() {
+			if client.permit != nil && client.machine.Requests.IsEmpty() {
+				client.stallEndTime = time.Now()
+			}
+		})
 	}
 }
 

@@ -206,7 +206,7 @@ func (s *session) trackResponseLocked(frame *wire.Frame) (isForClient bool, err 
 			// A pipeline keeps its permit from one transaction to the next.
 			now := time.Now()
 			if s.purpose == purposeTransaction && s.permit != nil && !oldest.IsTrailer && !oldest.IsReset {
-				s.history.recordTransaction(s.transactionStartTime, now)
+				s.recordTransactionLocked(now)
 			}
 			s.transactionStartTime = now
 			s.reads.recordSnapshotEnd(oldest.QueryCount)

@@ -107,6 +107,8 @@ type session struct {
 	// history covers the transactions of purposeTransaction. blockedHoldTime is when one last made a hold fail.
 	history         transactionHistory
 	blockedHoldTime time.Time
+	// stallEndTime is when a failed hold or drain last found the transaction waiting for its client.
+	stallEndTime time.Time
 	// opening and opensWithSchemaChange describe the latest transaction. hasMixedOpenings is set once the opening has
 	// differed from firstOpening, which is nil while the endpoint records none.
 	opening                                 opening

@@ -57,6 +57,14 @@ func (h transactionHistory) mostlyChangesSchema() bool {
 	return h.schemaChangeCount >= minSchemaChangeCount && h.schemaChangeCount*longShareDivisor >= h.count
 }
 
+func (s *session) recordTransactionLocked(endTime time.Time) {
+	startTime := s.transactionStartTime
+	if s.stallEndTime.After(startTime) {
+		startTime = s.stallEndTime
+	}
+	s.history.recordTransaction(startTime, endTime)
+}
+
 // recordSchemaChangeLocked follows the admission of a message with effects.
 func (s *session) recordSchemaChangeLocked(effects *sqlscan.Effects) {
 	s.hasCreatedTemporary = s.hasCreatedTemporary || effects.CreatesTemporary

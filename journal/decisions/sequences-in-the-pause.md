@@ -42,5 +42,3 @@ An exclusive lock visits the fast-path slots of every possible backend.
 
 So up to 24 sessions take chunks of 200. That divides the time only by the source's free cores. The work stays proportional to the
 sequences times the connections, and only the third option above would end that.
-
-@@RESULTS@@
