@@ -67,6 +67,17 @@ func (b batch) countItems() int {
 	return itemCount
 }
 
+func (b batch) countProvenItems() (itemCount int64) {
+	for _, part := range b {
+		for index := range part.Items {
+			if part.Items[index].IsProven {
+				itemCount++
+			}
+		}
+	}
+	return itemCount
+}
+
 func (b batch) countBytes() int {
 	byteCount := 0
 	for _, part := range b {

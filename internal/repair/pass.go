@@ -32,6 +32,8 @@ type pass struct {
 	pacer pacer
 	// resyncStarts has, by replica, the result of getResyncStart.
 	resyncStarts map[string]replica.ResyncStart
+	// shared is set while the pass leads that copy.
+	shared *sharedCopy
 	// horizon is nil before the first call of getHorizon.
 	horizon *walscan.Horizon
 
@@ -255,9 +257,13 @@ func (p *pass) countRows(part *tableBatch, rows []ledger.DivergedRow) (unprovenR
 	repairedCount := int64(len(part.Items) - len(unprovenRows) - len(part.violatedConstraints))
 	p.result.RepairedCount += repairedCount
 	p.reindexedTables[part.Table] = p.reindexedTables[part.Table] || part.NeedsReindex
-	p.rowCounter.WithLabelValues(p.site).Add(float64(repairedCount))
-	p.status.Update(func(status *Status) { status.RepairedRowCount += repairedCount })
+	p.publishRepairedRows(repairedCount)
 	return unprovenRows
+}
+
+func (p *pass) publishRepairedRows(rowCount int64) {
+	p.rowCounter.WithLabelValues(p.site).Add(float64(rowCount))
+	p.status.Update(func(status *Status) { status.RepairedRowCount += rowCount })
 }
 
 func (p *pass) recordFailure(table change.TableName, err error) {
@@ -266,14 +272,7 @@ func (p *pass) recordFailure(table change.TableName, err error) {
 
 // auditWrite records the proven rows of parts before they are written, so that no crash leaves a write unaudited.
 func (p *pass) auditWrite(parts batch) error {
-	var rowCount int64
-	for _, part := range parts {
-		for _, written := range part.Items {
-			if written.IsProven {
-				rowCount++
-			}
-		}
-	}
+	rowCount := parts.countProvenItems()
 	if rowCount == 0 {
 		return nil
 	}

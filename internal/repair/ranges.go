@@ -107,7 +107,7 @@ func (p *pass) copyRanges(ctx context.Context) error {
 	p.pacer.beginRangeCopy()
 	endTime := time.Now().Add(maxRangeCopyDuration)
 	for _, diverged := range p.listDivergedTables(p.site) {
-		if err := p.copyTableRanges(ctx, diverged, endTime); err != nil {
+		if err := p.shareTableRanges(ctx, diverged, endTime); err != nil {
 			return err
 		}
 	}
@@ -157,6 +157,7 @@ func (p *pass) copyTableRanges(ctx context.Context, diverged ledger.DivergedTabl
 		}
 	}()
 	defer stage.Enter(ctx, stage.WaitNetwork)()
+	p.gatherMembers(ctx)
 	firstGroupIndex, selectedCount, blockedCount := len(p.result.Remaining), 0, 0
 	for listing := range listings {
 		if errors.Is(listing.err, digestindex.ErrTableUnavailable) {

@@ -54,6 +54,9 @@ type Service struct {
 	permits chan struct{}
 	status  host.Watched[Status]
 
+	// sharedCopies maps a change.TableName to its running *sharedCopy.
+	sharedCopies sync.Map
+
 	stagedMutex sync.Mutex
 	// staged has the oldest batch first.
 	staged []*stagedBatch
@@ -70,6 +73,8 @@ type target struct {
 	claimTimeout host.Watched[time.Duration]
 	// rangeCopies maps a change.TableName to the *rangeCopy of its last ledger.DivergedTable.
 	rangeCopies sync.Map
+	// soloEndTime is when the copy may take part in a sharedCopy again.
+	soloEndTime host.Watched[time.Time]
 }
 
 // Status describes the repairs that this agent has directed since it started.

@@ -45,6 +45,8 @@ type batchRequest struct {
 	Batch []byte `json:"Batch"`
 	// ClaimTimeout is how long the applier waits at the marker for the second call.
 	ClaimTimeout time.Duration `json:"ClaimTimeout"`
+	// IsShared marks a batch of a sharedCopy that another replica leads.
+	IsShared bool `json:"is_shared,omitempty"`
 }
 
 type commitResponse struct {
@@ -73,7 +75,10 @@ func (b *stagedBatch) release() {
 
 func (s *Service) stageBatch(ctx context.Context, request batchRequest) (response rpc.Empty, err error) {
 	staged := &stagedBatch{token: request.Token, localRows: map[change.TableName]map[string]change.Tuple{}}
-	if staged.parts, err = compressed.Unmarshal[batch](request.Batch); err != nil {
+	if staged.parts, err = compressed.Unmarshal[batch](request.Batch); err == nil && request.IsShared {
+		err = s.requireIntactTables(ctx, staged.parts)
+	}
+	if err != nil {
 		return response, err
 	}
 	err = staged.parts.visitTables(ctx, s.writerPool, func(part *tableBatch, table *catalog.Table) (err error) {

@@ -41,12 +41,22 @@ func (p *pass) readFromPrimary(ctx context.Context, started *transfer, parts bat
 func (p *pass) writeToReplica(ctx context.Context, started *transfer, claimTimeout time.Duration) error {
 	parts, stageTime := started.parts, time.Now()
 	marker := control.NewMarker(change.MarkerCheckpoint, nil)
-	if err := p.stageOnPeer(ctx, marker.Token, parts, claimTimeout); err != nil {
+	encoded, err := compressed.Marshal(parts)
+	if err != nil {
+		return err
+	}
+	staging := batchRequest{Token: marker.Token, Batch: encoded, ClaimTimeout: claimTimeout}
+	err = callWithMembers(started.members, func() error { return p.sendBatch(ctx, staging) }, func(other *member) error {
+		shared := staging
+		shared.IsShared = true
+		return other.sendBatch(other.ctx, shared)
+	})
+	if err != nil {
 		return err
 	}
 	started.cost.preparationDuration += time.Since(stageTime)
 	stagedRows := parts.cloneRows()
-	err := p.emitMarkerAndProve(ctx, marker, started)
+	err = p.emitMarkerAndProve(ctx, marker, started)
 	if err == nil {
 		err = p.auditWrite(parts)
 	}
@@ -57,12 +67,12 @@ func (p *pass) writeToReplica(ctx context.Context, started *transfer, claimTimeo
 	if err != nil {
 		return err
 	}
-	p.byteCounter.WithLabelValues(p.site).Add(float64(len(amendments)))
-	startTime := time.Now()
-	response, err := commitEndpoint.Call(ctx, p.env.Client, p.peer, batchRequest{
-		Token: marker.Token, Batch: amendments,
-	})
-	p.adjustClaimTimeout(err)
+	startTime, request := time.Now(), batchRequest{Token: marker.Token, Batch: amendments}
+	var response commitResponse
+	err = callWithMembers(started.members, func() (err error) {
+		response, err = p.commitOnPeer(ctx, request)
+		return err
+	}, func(other *member) error { return other.commitPart(request, *parts[0]) })
 	if rpc.GetCode(err) == codeClaimExpired {
 		_ = host.Sleep(ctx, p.getClaimTimeout())
 	}
@@ -81,10 +91,20 @@ func (p *pass) stageOnPeer(ctx context.Context, token string, parts batch, claim
 	if err != nil {
 		return err
 	}
-	p.byteCounter.WithLabelValues(p.site).Add(float64(len(encoded)))
-	request := batchRequest{Token: token, Batch: encoded, ClaimTimeout: claimTimeout}
-	_, err = stageEndpoint.Call(ctx, p.env.Client, p.peer, request)
+	return p.sendBatch(ctx, batchRequest{Token: token, Batch: encoded, ClaimTimeout: claimTimeout})
+}
+
+func (p *pass) sendBatch(ctx context.Context, request batchRequest) error {
+	p.byteCounter.WithLabelValues(p.site).Add(float64(len(request.Batch)))
+	_, err := stageEndpoint.Call(ctx, p.env.Client, p.peer, request)
 	return markNetworkFailure(err)
+}
+
+func (p *pass) commitOnPeer(ctx context.Context, request batchRequest) (commitResponse, error) {
+	p.byteCounter.WithLabelValues(p.site).Add(float64(len(request.Batch)))
+	response, err := commitEndpoint.Call(ctx, p.env.Client, p.peer, request)
+	p.adjustClaimTimeout(err)
+	return response, err
 }
 
 func (p *pass) getClaimTimeout() time.Duration {

@@ -33,6 +33,8 @@ type transfer struct {
 	rows  []ledger.DivergedRow
 	parts batch
 	mode  lockMode
+	// members also receive parts.
+	members []*member
 	// conn is a connection to the primary.
 	conn *pgx.Conn
 	// done is closed once cost and err are set.
@@ -167,6 +169,7 @@ func (p *pass) startTransfer(ctx context.Context, parts batch, mode lockMode) (_
 	if p.pacer.isPipelined() {
 		claimTimeout = max(claimTimeout, minPipelinedClaimTimeout)
 	}
+	started.members = p.listMembers(started.parts)
 	go func() {
 		defer close(started.done)
 		started.err = p.writeToReplica(ctx, started, claimTimeout)

@@ -58,7 +58,9 @@ func (l *localization) chooseMethod(ctx context.Context, plan localize.TablePlan
 // already has more keys than a range would save.
 func (l *localization) needsKeys(plan localize.TablePlan) bool {
 	counts, table, site := l.cursors.ledger.GetCounts(), plan.Primary.Name, l.comparer.agent.Site
-	if plan.Primary.HasDamage || counts.CountListedKeys(site, table) > localize.MaxListedKeys {
+	// The localizations that began before the ranges were recorded have listed the keys that the application wrote meanwhile.
+	maxKeyCount := max(localize.MaxListedKeys, counts.GetDivergedTables(site)[table].CountKeys()/2)
+	if plan.Primary.HasDamage || counts.CountListedKeys(site, table) > maxKeyCount {
 		return true
 	}
 	sites := l.comparer.verifier.GetReplicaSites()
