@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -18,19 +19,37 @@ import (
 // useIndexPlansSQL permits bitmap scans, which the condition of an index with NULLS NOT DISTINCT needs.
 const useIndexPlansSQL = "SELECT set_config('enable_seqscan', 'off', true)"
 
+func newInsertions(target *table, rows []change.Tuple) *changeSet {
+	insertions := &changeSet{changes: make([]rowChange, 0, len(rows)), expectedKeyCounts: map[*table]int{target: len(rows)}}
+	var keyEncoder converter
+	var values []change.Value
+	for _, row := range rows {
+		values = row.AppendValues(values[:0])
+		insertions.addChange(rowChange{table: target, operation: change.OperationInsert, key: keyEncoder.encodeKey(target, values), row: row})
+	}
+	return insertions
+}
+
+// TryInsertRows is ReplaceRows without keys, but writes nothing if a row violates a constraint.
+func TryInsertRows(ctx context.Context, conn *pgx.Conn, definition *catalog.Table, rows []change.Tuple) (isWritten bool, err error) {
+	writer := newSession(conn)
+	defer writer.deallocateStatements(ctx)
+	statements, err := writer.planAlone(ctx, newInsertions(newTable(definition), rows), insertStrict)
+	if err != nil {
+		return false, err
+	}
+	_, violation, err := writer.tryStatements(ctx, statements)
+	return violation == nil && err == nil, err
+}
+
 // insertEvictingConflicts inserts rows, which all exist on the primary at one position, so a stored row that conflicts
 // with any of them is wrong. Each violated index therefore costs one more statement, however many rows conflict.
 // writeChangeSet resolves every other violation.
 func (s *session) insertEvictingConflicts(ctx context.Context, target *table, rows []change.Tuple) (RowCounts, error) {
-	var insertions changeSet
-	var keyEncoder converter
-	for _, row := range rows {
-		key := keyEncoder.encodeKey(target, row.AppendValues(nil))
-		insertions.addChange(rowChange{table: target, operation: change.OperationInsert, key: key, row: row})
-	}
+	insertions := newInsertions(target, rows)
 	var total RowCounts
 	for isEvicting := len(rows) > 0 && len(target.UniqueIndexes) > 0; isEvicting; {
-		statements, err := s.planAlone(ctx, &insertions, insertStrict)
+		statements, err := s.planAlone(ctx, insertions, insertStrict)
 		if err != nil {
 			return total, err
 		}
@@ -44,7 +63,7 @@ func (s *session) insertEvictingConflicts(ctx context.Context, target *table, ro
 		}
 		isEvicting = counts.Quarantined > 0
 	}
-	counts, err := s.writeChangeSet(ctx, &insertions, insertStrict)
+	counts, err := s.writeChangeSet(ctx, insertions, insertStrict)
 	total.Add(counts)
 	return total, err
 }

@@ -49,6 +49,8 @@ type item struct {
 	EqualKey change.Tuple
 	// IsProven is true if the donor's digest index holds exactly Rows at the marker.
 	IsProven bool
+	// WasAbsent is true if an intact replica lacked Key when it was compared.
+	WasAbsent bool
 }
 
 // getDonorKey returns the key of Rows in the donor's digest index.

@@ -220,7 +220,8 @@ func (p *pass) newBatch(rows []ledger.DivergedRow) batch {
 			}
 		}
 		part := parts[len(parts)-1]
-		part.Items = append(part.Items, item{Key: row.Key})
+		difference := row.Differences[p.site]
+		part.Items = append(part.Items, item{Key: row.Key, WasAbsent: difference.Replica.Sum.Count == 0 && !difference.IsReplicaDamaged})
 		part.NeedsReindex = part.NeedsReindex || p.mayHaveStaleEntries(row) && !p.reindexedTables[row.Table]
 	}
 	return parts

@@ -33,7 +33,11 @@ type replicaWrite struct {
 }
 
 // rowChunk is the work of one transaction: the deletion of keys, and then the insertion of rows.
-type rowChunk struct{ keys, rows []change.Tuple }
+type rowChunk struct {
+	keys, rows []change.Tuple
+	// absentKeys belong to some of rows, and are deleted only after a duplicate, because their lookup costs more than the insertion.
+	absentKeys []change.Tuple
+}
 
 // writePart writes the proven rows of part. localRows serves a table without a key.
 func (w replicaWrite) writePart(ctx context.Context, part *tableBatch, localRows map[string]change.Tuple) error {
@@ -46,7 +50,7 @@ func (w replicaWrite) writePart(ctx context.Context, part *tableBatch, localRows
 		if err != nil {
 			return err
 		} else if len(keys) > 0 {
-			chunks = append(chunks, rowChunk{keys, rows})
+			chunks = append(chunks, w.newChunk(&share, keys, rows))
 		}
 	}
 	rejectedCount, err := w.writeChunks(ctx, chunks)
@@ -62,10 +66,30 @@ func (w replicaWrite) writePart(ctx context.Context, part *tableBatch, localRows
 	return nil
 }
 
-// chooseWriterCount returns 1 if each transaction would scan the table, or if two items can have the same row.
+// newChunk takes the result of getReplacement.
+func (w replicaWrite) newChunk(part *tableBatch, keys, rows []change.Tuple) rowChunk {
+	if !w.hasIndependentRows(part) {
+		return rowChunk{keys: keys, rows: rows}
+	}
+	chunk := rowChunk{rows: rows}
+	for _, written := range part.Items {
+		if written.IsProven && written.WasAbsent && len(written.Rows) > 0 {
+			chunk.absentKeys = append(chunk.absentKeys, written.Key)
+		} else if written.IsProven {
+			chunk.keys = append(chunk.keys, written.Key)
+		}
+	}
+	return chunk
+}
+
+// hasIndependentRows is false if each transaction would scan the table, or if two items can have the same row.
+func (w replicaWrite) hasIndependentRows(part *tableBatch) bool {
+	return len(w.table.KeyColumns) > 0 && w.storage.getState(w.table.Name) == (storageState{}) &&
+		!slices.ContainsFunc(part.Items, func(written item) bool { return len(written.EqualKey) > 0 })
+}
+
 func (w replicaWrite) chooseWriterCount(part *tableBatch) int {
-	if len(w.table.KeyColumns) == 0 || w.storage.getState(w.table.Name) != (storageState{}) ||
-		slices.ContainsFunc(part.Items, func(written item) bool { return len(written.EqualKey) > 0 }) {
+	if !w.hasIndependentRows(part) {
 		return 1
 	}
 	return max(1, min(maxWriters, runtime.GOMAXPROCS(0),
@@ -116,7 +140,7 @@ func (w replicaWrite) replaceRows(
 	ctx context.Context, transaction pgx.Tx, chunk rowChunk,
 ) (counts apply.RowCounts, err error) {
 	err = pgx.BeginFunc(ctx, transaction, func(savepoint pgx.Tx) (err error) {
-		counts, err = w.storage.replaceRows(ctx, savepoint, w.table, chunk.keys, chunk.rows, true)
+		counts, err = w.storage.replaceRows(ctx, savepoint, w.table, chunk, true)
 		if err != nil || counts.Quarantined == 0 {
 			return err
 		}
@@ -131,7 +155,7 @@ func (w replicaWrite) replaceRows(
 	if _, err := w.dropReleasedIndexes(ctx, transaction); err != nil {
 		return counts, err
 	}
-	return w.storage.replaceRows(ctx, transaction, w.table, chunk.keys, chunk.rows, true)
+	return w.storage.replaceRows(ctx, transaction, w.table, chunk, true)
 }
 
 func (w replicaWrite) dropReleasedIndexes(ctx context.Context, transaction pgx.Tx) (hasDropped bool, err error) {

@@ -85,7 +85,7 @@ func (s *Service) writeRestoredRows(
 		return 0, err
 	}
 	violations, err := writeCheckingConstraints(ctx, transaction, table, keys, rows, func() error {
-		_, err := s.storage.replaceRows(ctx, transaction, table, keys, rows, false)
+		_, err := s.storage.replaceRows(ctx, transaction, table, rowChunk{keys: keys, rows: rows}, false)
 		return err
 	})
 	if len(violations) > 0 {

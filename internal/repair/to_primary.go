@@ -102,7 +102,7 @@ func (p *pass) writeProvenRows(ctx context.Context, transaction pgx.Tx, part *ta
 			err = control.EmitMarker(ctx, transaction, control.NewMarker(change.MarkerPrimaryRepair, nil))
 		}
 		if err == nil {
-			_, err = p.storage.replaceRows(ctx, transaction, table, keys, rows, false)
+			_, err = p.storage.replaceRows(ctx, transaction, table, rowChunk{keys: keys, rows: rows}, false)
 		}
 		return err
 	})

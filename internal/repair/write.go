@@ -15,10 +15,10 @@ import (
 	"lagproof.dev/lagproof/internal/pg/tablesql"
 )
 
-// replaceRows moves the rows with one of keys to the quarantine, and inserts rows. On the primary it fails if a new
+// replaceRows moves the rows with one of the keys of chunk to the quarantine, and inserts its rows. On the primary it fails if a new
 // row violates a constraint. On a replica it evicts conflicting rows.
 func (s *storageRepairs) replaceRows(
-	ctx context.Context, transaction pgx.Tx, table *catalog.Table, keys, rows []change.Tuple, isReplica bool,
+	ctx context.Context, transaction pgx.Tx, table *catalog.Table, chunk rowChunk, isReplica bool,
 ) (counts apply.RowCounts, err error) {
 	state := s.getState(table.Name)
 	if state.hasUnreadablePages {
@@ -35,7 +35,7 @@ func (s *storageRepairs) replaceRows(
 	if _, err := transaction.Exec(ctx, postgres.UseLZ4SQL); err != nil {
 		return counts, err
 	}
-	if err := deleteRows(ctx, transaction, table, keys, state.hasStaleIndexes); err != nil {
+	if err := deleteRows(ctx, transaction, table, chunk.keys, state.hasStaleIndexes); err != nil {
 		return counts, err
 	}
 	if !isReplica || table.HasCompressibleIndex {
@@ -43,7 +43,12 @@ func (s *storageRepairs) replaceRows(
 			return counts, err
 		}
 	}
-	counts, err = apply.ReplaceRows(ctx, transaction.Conn(), table, nil, rows, quarantineReason)
+	if len(chunk.absentKeys) > 0 {
+		if isWritten, err := apply.TryInsertRows(ctx, transaction.Conn(), table, chunk.rows); isWritten || err != nil {
+			return apply.RowCounts{Written: int64(len(chunk.rows))}, err
+		}
+	}
+	counts, err = apply.ReplaceRows(ctx, transaction.Conn(), table, chunk.absentKeys, chunk.rows, quarantineReason)
 	// A stale index entry makes an unrelated row appear to conflict.
 	if err == nil && counts.Quarantined > 0 && (!isReplica || state.hasStaleIndexes) {
 		return counts, errors.New("a row of the donor violates a constraint of the target")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -130,4 +131,36 @@ func TestDenseDifferencesOfThePrimaryAreNamedByKeyAndOverwriteNothing(t *testing
 			}
 		})
 	}
+}
+
+func TestSharedResyncContinuesWithoutAnUnreachableReplica(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartVerified(t, harness.Options{InitSQL: rangeTableSQL, Settings: []string{"repair.rate=100KB"}})
+	flushIndexes(cluster)
+	dsn := cluster.GetDSN(0, "onprem")
+	runWithoutLogStores(cluster, func() {
+		pgtest.Exec(t, dsn, `UPDATE item SET code = -code WHERE id % 4 = 0; DELETE FROM item WHERE id % 4 = 1;
+			INSERT INTO item SELECT n, n, 20, 0 FROM generate_series(60001, 100000) AS n`)
+		preventGapFill(t, cluster)
+		dropLogSlot(t, cluster)
+	})
+	var memberSites []string
+	harness.WaitUntil(t, "a replica has received rows with another", func() bool {
+		memberSites = regexp.MustCompile(`rows of another's resync".*"site":"(cloud-.)"`).FindStringSubmatch(cluster.ReadLog("onprem-0"))
+		return memberSites != nil && pgtest.QueryValue[bool](t, cluster.GetDSN(0, memberSites[1]), "SELECT max(id) > 60000 FROM item")
+	})
+	cluster.InjectFault("partition", memberSites[1])
+	// The log inserts keys that the replicas lacked when they were listed.
+	pgtest.Exec(t, dsn, "DELETE FROM item WHERE id > 99000; INSERT INTO item SELECT n, n, 30, 0 FROM generate_series(99001, 100000) AS n")
+	cluster.MustRun("throttle", "--repair", "1GB")
+	for _, site := range harness.Sites[1:] {
+		harness.WaitUntil(t, site+" serves reads", func() bool {
+			return site == memberSites[1] || pgtest.QueryValue[bool](t, cluster.GetDSN(0, site), "SELECT position IS NOT NULL FROM lagproof.position")
+		})
+	}
+	cluster.InjectFault("heal")
+	cluster.WaitForMatch()
+	cluster.RequireIdenticalCopies()
+	require.Empty(t, cluster.ListMismatches())
+	require.Empty(t, cluster.MustRun("quarantine", "export", "--unproven").Stdout)
 }

@@ -124,7 +124,7 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 	growthRate := float64(max(0, s.log.GetSize()-previousSize)) / retentionInterval.Seconds()
 	deletedThrough, err := s.log.DeleteSegments(released, s.getSizeLimit())
 	if deletedThrough > released {
-		s.env.Logger.Warn("the log reached its limit (see log.max_size); a copy that has not passed the deleted position must resync",
+		s.env.Logger.Warn("the log reached log.max_size, or the limit that the free space sets; a copy that has not passed the deleted position must resync",
 			"position", deletedThrough)
 	}
 
