@@ -74,6 +74,8 @@ type survivorState struct {
 	UnenforcedIndexes  []string                `json:"unenforced_indexes,omitempty"`
 	Sequences          []fence.SequenceAdvance `json:"sequences,omitempty"`
 	SequenceSampleTime time.Time               `json:"sequence_sample_time,omitzero"`
+	// UndecodedLoss describes the large objects and unlogged rows that it may lack.
+	UndecodedLoss []string `json:"undecoded_loss,omitempty"`
 }
 
 func (p *Participant) registerPromotionEndpoints() {
@@ -157,7 +159,7 @@ func (p *Participant) describeSurvivor(
 	}
 	if err == nil && environment.Node.Site == request.TargetSite && row.State == control.StateStreaming {
 		history := p.loadSequenceHistory()
-		survivor.SequenceSampleTime = history.Latest.Time
+		survivor.SequenceSampleTime, survivor.UndecodedLoss = history.Latest.Time, p.undecoded.GetStatus().DescribeLoss()
 		survivor.Sequences, err = fence.PlanSequenceAdvances(ctx, p.pool, history, request.SequenceMargin, time.Now())
 		if err == nil {
 			survivor.UnenforcedIndexes, err = ddl.ListUnenforcedIndexes(ctx, p.pool)

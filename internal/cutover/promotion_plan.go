@@ -24,7 +24,7 @@ var uncheckedConditions = []string{
 	"roles, passwords and database settings that changed since the target last received them",
 	"schema objects other than tables, such as functions, views, indexes and grants",
 	"server settings, locale and collation versions",
-	"the last changes of large objects and unlogged tables, which follow outside the log with the delay in lagproof status",
+	"the last changes of large objects and unlogged tables, which follow outside the log",
 	"the rows of materialized views, which the log does not carry",
 	"other consumers' replication slots, and clients that bypass the gateways",
 }
@@ -185,6 +185,9 @@ func (p *shardPlanner) planShard(log changelog.SurvivingLog, survivorStates []rp
 		if site == p.targetSite {
 			target = survivor
 			p.checkTarget(target)
+			for _, loss := range target.UndecodedLoss {
+				p.addWarning(site, "%s", loss)
+			}
 		}
 	}
 	if target.State != control.StateStreaming {

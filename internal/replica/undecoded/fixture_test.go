@@ -122,6 +122,13 @@ func (p *pairFixture) waitUntilEqual() {
 	}, testTimeout, 100*time.Millisecond)
 }
 
+func (p *pairFixture) waitUntilHorizonIsFollowed() {
+	p.waitUntilEqual()
+	require.Eventually(p.t, func() bool {
+		return pgtest.QueryValue[bool](p.t, p.replica.DSN(), "SELECT EXISTS (SELECT FROM lagproof.large_object_origin WHERE horizon > 0)")
+	}, testTimeout, 100*time.Millisecond)
+}
+
 // runAttempt runs the steps of a cutover's pause, with beforeVote after the proof, and then aborts the attempt.
 func (p *pairFixture) runAttempt(beforeVote func()) error {
 	var attempt uint64

@@ -27,6 +27,8 @@ type historyVersion struct {
 type origin struct {
 	epoch   uint64
 	history historyVersion
+	// horizon is objectStore.followedHorizon.
+	horizon uint64
 }
 
 // recordHistory increases the primary's version if its large objects have changed.
@@ -71,8 +73,8 @@ func (s *Service) hasLostHistory(ctx context.Context, current, followed historyV
 func (s *Service) loadOrigin(ctx context.Context) (origin, error) {
 	if s.follower.origin == nil {
 		var stored origin
-		err := s.connection.QueryRow(ctx, "SELECT epoch, session_id, version FROM lagproof.large_object_origin").
-			Scan(&stored.epoch, &stored.history.SessionID, &stored.history.Version)
+		err := s.connection.QueryRow(ctx, "SELECT epoch, session_id, version, horizon FROM lagproof.large_object_origin").
+			Scan(&stored.epoch, &stored.history.SessionID, &stored.history.Version, &stored.horizon)
 		if err != nil && !errors.Is(err, pgx.ErrNoRows) {
 			return stored, fmt.Errorf("read lagproof.large_object_origin: %w", err)
 		}
@@ -96,7 +98,8 @@ func (s *Service) saveOrigin(ctx context.Context, next origin, copied map[uint64
 	err := runOnReplica(ctx, s.pool, func(transaction pgx.Tx) error {
 		batch := &pgx.Batch{}
 		batch.Queue("DELETE FROM lagproof.large_object_origin")
-		batch.Queue("INSERT INTO lagproof.large_object_origin VALUES ($1, $2, $3)", next.epoch, next.history.SessionID, next.history.Version)
+		batch.Queue("INSERT INTO lagproof.large_object_origin VALUES ($1, $2, $3, $4)",
+			next.epoch, next.history.SessionID, next.history.Version, next.horizon)
 		if copied != nil {
 			batch.Queue("TRUNCATE lagproof.copied_large_object")
 		}

@@ -133,6 +133,9 @@ func hashValues(prefix []byte, values [][]byte) [sha256.Size]byte {
 // readItems implements store.
 func (o *objectStore) readItems(ctx context.Context, keys []uint64, visit func(item) error) error {
 	return o.runInSnapshot(ctx, func(transaction pgx.Tx) error {
+		if err := readEvidence(ctx, transaction, keys, visit); err != nil {
+			return err
+		}
 		return readChunks(ctx, transaction, keys, false, func(read chunk) error { return visit(read.item) })
 	})
 }

@@ -1,6 +1,7 @@
 package undecoded
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,18 +35,12 @@ const createObjectsSQL = `
 	FROM (SELECT unnest($1::oid[]), unnest($2::text[]), unnest($3::bytea[])) AS input (object_id, owner_name, data)`
 
 // writeItems implements store.
-func (o *objectStore) writeItems(ctx context.Context, keys, primaryKeys []uint64, fetch fetchFunc) error {
+func (o *objectStore) writeItems(ctx context.Context, keys, _ []uint64, fetch fetchFunc) error {
 	var isCommitUnknown atomic.Bool
 	err := runBatches(ctx, keys, func(ctx context.Context, batch []uint64) error {
-		fetchedKeys := slices.DeleteFunc(slices.Clone(batch), func(key uint64) bool {
-			_, isFound := slices.BinarySearch(primaryKeys, key)
-			return !isFound
-		})
 		var written *hashedObjects
 		err := runOnReplica(ctx, o.pool, func(transaction pgx.Tx) (err error) {
-			written, err = o.replaceObjects(ctx, transaction, batch, func(visit func([]item) error) error {
-				return fetch(ctx, fetchedKeys, visit)
-			})
+			written, err = o.replaceObjects(ctx, transaction, batch, fetch)
 			return err
 		})
 		if err != nil {
@@ -69,7 +64,7 @@ func (o *objectStore) writeItems(ctx context.Context, keys, primaryKeys []uint64
 
 // replaceObjects removes the objects of keys, creates those that fetch returns, and reads them back.
 func (o *objectStore) replaceObjects(
-	ctx context.Context, transaction pgx.Tx, keys []uint64, fetch func(visit func([]item) error) error,
+	ctx context.Context, transaction pgx.Tx, keys []uint64, fetch fetchFunc,
 ) (*hashedObjects, error) {
 	var xid uint64
 	if _, err := transaction.Exec(ctx, indexedPlanSQL); err != nil {
@@ -81,34 +76,78 @@ func (o *objectStore) replaceObjects(
 	if o.tracker != nil {
 		o.tracker.ignoreTransaction(xid)
 	}
-	if err := removeObjects(ctx, transaction, keys); err != nil {
+	stored, err := hashObjects(ctx, transaction, keys)
+	if err != nil {
 		return nil, err
 	}
-	if err := fetch(func(items []item) error { return createObjects(ctx, transaction, items) }); err != nil {
+	// inconclusive has the saved objects whose new content can still show a write.
+	inconclusive := map[uint64]digest{}
+	if err := fetch(ctx, keys, func(items []item) error {
+		chunkIndex := slices.IndexFunc(items, func(fetched item) bool { return fetched.Offset != evidenceOffset })
+		if chunkIndex < 0 {
+			chunkIndex = len(items)
+		}
+		if err := o.removeObjects(ctx, transaction, items[:chunkIndex], stored.digests, inconclusive); err != nil {
+			return err
+		}
+		return createObjects(ctx, transaction, items[chunkIndex:])
+	}); err != nil {
 		return nil, err
 	}
 	written, err := hashObjects(ctx, transaction, keys)
-	if err == nil {
-		err = recordCopiedObjects(ctx, transaction, written.digests)
-	}
 	if err != nil {
+		return nil, err
+	}
+	batch := &pgx.Batch{}
+	unchangedKeys := slices.DeleteFunc(slices.Collect(maps.Keys(stored.digests)), func(key uint64) bool {
+		return !bytes.Equal(stored.digests[key].encodeContent(), written.digests[key].encodeContent())
+	})
+	if len(unchangedKeys) > 0 {
+		batch.Queue("DELETE FROM lagproof.replaced_large_object WHERE replaced_at = now() AND object_id = ANY ($1)", convertToObjectIDs(unchangedKeys))
+	}
+	if objectIDs, digests := encodeDigests(inconclusive); len(objectIDs) > 0 {
+		batch.Queue(discardSavedSQL, objectIDs, digests)
+	}
+	batch.Queue("DELETE FROM lagproof.copied_large_object WHERE object_id = ANY ($1)", convertToObjectIDs(keys))
+	if err := transaction.SendBatch(ctx, batch).Close(); err != nil {
+		return nil, fmt.Errorf("discard the saved content of written large objects: %w", err)
+	}
+	if err := recordCopiedObjects(ctx, transaction, written.digests); err != nil {
 		return nil, err
 	}
 	return &written, nil
 }
 
-// removeObjects first saves each object that has changed since it was copied.
-func removeObjects(ctx context.Context, transaction pgx.Tx, keys []uint64) error {
-	stored, err := hashObjects(ctx, transaction, keys)
-	if err != nil {
-		return err
+// removeObjects unlinks those of stored that have one of evidenceItems. It first saves each that has changed since it was
+// copied, or whose evidence proves no write on the primary.
+func (o *objectStore) removeObjects(
+	ctx context.Context, transaction pgx.Tx, evidenceItems []item, stored, inconclusive map[uint64]digest,
+) error {
+	var objectIDs []uint32
+	var digests [][]byte
+	for _, encoded := range evidenceItems {
+		primary, err := decodeEvidence(encoded)
+		own, isStored := stored[encoded.Key]
+		switch {
+		case err != nil:
+			return err
+		case !isStored:
+			continue
+		case primary.provesWrite(o.followedHorizon):
+			digests = append(digests, own.encodeContent())
+		case primary.isConclusive(o.followedHorizon):
+			digests = append(digests, []byte{})
+		default:
+			digests, inconclusive[encoded.Key] = append(digests, []byte{}), own
+		}
+		objectIDs = append(objectIDs, uint32(encoded.Key))
+	}
+	if len(objectIDs) == 0 {
+		return nil
 	}
 	batch := &pgx.Batch{}
-	if objectIDs, digests := encodeDigests(stored.digests); len(objectIDs) > 0 {
-		batch.Queue(saveObjectsSQL, objectIDs, digests)
-		batch.Queue("SELECT count(lo_unlink(object_id)) FROM unnest($1::oid[]) AS object_id", objectIDs)
-	}
-	batch.Queue("DELETE FROM lagproof.copied_large_object WHERE object_id = ANY ($1)", convertToObjectIDs(keys))
+	batch.Queue(saveObjectsSQL, objectIDs, digests)
+	batch.Queue("SELECT count(lo_unlink(object_id)) FROM unnest($1::oid[]) AS object_id", objectIDs)
 	if err := transaction.SendBatch(ctx, batch).Close(); err != nil {
 		return fmt.Errorf("remove large objects: %w", err)
 	}

@@ -44,6 +44,9 @@ type objectStore struct {
 	isTracked, hasScanned, canReadPages bool
 	// roleNames and commentVersions are the parts of the digests that the tracker does not cover.
 	roleNames, commentVersions map[uint32]string
+	clock                      horizonClock
+	// followedHorizon is the primary's horizon up to which a replica has every write, or 0.
+	followedHorizon uint64
 	// rereadKey is the last object that rereadObjects has read.
 	rereadKey      uint32
 	nextRereadTime time.Time
@@ -74,10 +77,18 @@ func readObjectCatalogs(ctx context.Context, connection *pgx.Conn) (catalogs obj
 
 // refresh implements store.
 func (o *objectStore) refresh(ctx context.Context, connection *pgx.Conn) error {
+	startTime := time.Now()
 	catalogs, err := readObjectCatalogs(ctx, connection)
-	if err != nil {
-		return err
+	if err == nil {
+		err = o.findChanges(ctx, connection, catalogs)
 	}
+	if err == nil {
+		o.clock.advance(catalogs.oldestXID, startTime)
+	}
+	return err
+}
+
+func (o *objectStore) findChanges(ctx context.Context, connection *pgx.Conn, catalogs objectCatalogs) (err error) {
 	if t := o.tracker; t != nil && (t.pageFileNode != catalogs.pageFileNode || t.objectFileNode != catalogs.objectFileNode) {
 		o.reset()
 	}
@@ -108,6 +119,7 @@ func (o *objectStore) refresh(ctx context.Context, connection *pgx.Conn) error {
 		return err
 	}
 	o.roleNames, o.commentVersions = catalogs.roleNames, catalogs.commentVersions
+	o.clock.set(catalogs.oldestXID)
 	o.isTracked, o.hasScanned = o.tracker != nil && catalogs.oldestXID > o.tracker.firstXID, true
 	return nil
 }
@@ -117,7 +129,7 @@ func (o *objectStore) reset() {
 	if o.tracker != nil {
 		o.tracker.stop()
 	}
-	o.tracker, o.isTracked = nil, false
+	o.tracker, o.isTracked, o.clock = nil, false, horizonClock{}
 }
 
 // describeFullScan returns why a refresh reads every object, or "" if it reads only the changed ones.

@@ -38,7 +38,7 @@ func formatRandomWrite(random *rand.Rand, firstID int) string {
 			"PERFORM lo_put(%d, %d, 'rolled back'); RAISE division_by_zero",
 		}[random.IntN(8)]
 		fmt.Fprintf(&script, `DO $$ BEGIN %s; EXCEPTION WHEN undefined_object THEN PERFORM lo_create(%d); WHEN division_by_zero THEN END $$;`,
-			strings.Split(fmt.Sprintf(statement, id, random.IntN(9000)), "%!")[0], id)
+			strings.Split(fmt.Sprintf(statement, id, 1+2*random.IntN(4500)), "%!")[0], id)
 	}
 	return script.String() + []string{"COMMIT", "COMMIT", "COMMIT", "ROLLBACK"}[random.IntN(4)]
 }
@@ -58,7 +58,7 @@ func TestProofFollowsRandomWrites(t *testing.T) {
 			t.Parallel()
 			options.dataSQL = objectsSQL
 			pair := startPair(t, options)
-			pair.waitUntilEqual()
+			pair.waitUntilHorizonIsFollowed()
 			for round := range uint64(6) {
 				var writers errgroup.Group
 				for writerIndex := range 3 {
@@ -91,7 +91,7 @@ func TestProofCoversWritesThatTheTrackerCannotAttribute(t *testing.T) {
 	pgtest.Exec(t, pair.replica.DSN(), "ALTER DEFAULT PRIVILEGES FOR ROLE clerk GRANT SELECT ON LARGE OBJECTS TO archive")
 	pair.waitUntilEqual()
 	for _, statement := range []string{
-		"DELETE FROM pg_largeobject WHERE loid = 199 AND pageno = 1", "VACUUM FULL pg_largeobject_metadata",
+		"VACUUM FULL pg_largeobject_metadata",
 		"SELECT lo_unlink(7)", "VACUUM FULL pg_largeobject", "SELECT lo_put(8, 0, 'new')", "REASSIGN OWNED BY archive TO clerk",
 		"REVOKE ALL ON LARGE OBJECT 9 FROM clerk",
 	} {
@@ -117,6 +117,9 @@ func TestProofCoversWritesThatTheTrackerCannotAttribute(t *testing.T) {
 	pair.requireProof()
 	require.Empty(t, pair.listReplacedObjects())
 
+	pgtest.Exec(t, pair.primary.DSN(), "DELETE FROM pg_largeobject WHERE loid = 199 AND pageno = 1")
+	pair.waitUntilEqual()
+	pair.replica.service.CheckCopy(t.Context())
 	require.ErrorContains(t, pair.runAttempt(func() { pgtest.Exec(t, pair.primary.DSN(), "SELECT lo_put(11, 0, 'late')") }),
 		"a direct client changed a large object")
 }
@@ -151,6 +154,26 @@ func TestReplicaSavesWhatThePrimaryMayNeverHaveHad(t *testing.T) {
 	restore()
 	pair.waitUntilEqual()
 	require.Equal(t, []uint32{6000}, pair.listReplacedObjects())
+}
+
+func TestReplicaSavesWhatThePrimaryHasLostToDamage(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]pairOptions{"with SELECT": {}, "without SELECT": {usesMigrator: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options.dataSQL = objectsSQL
+			pair := startPair(t, options)
+			pair.waitUntilHorizonIsFollowed()
+			const damageSQL = "DELETE FROM pg_largeobject_metadata WHERE oid = 40;" +
+				"DELETE FROM pg_largeobject WHERE (loid, pageno) IN ((198, 1), (199, 3))"
+			resume := pair.primary.pause()
+			pgtest.Exec(t, pair.primary.DSN(), damageSQL+"; SELECT lo_unlink(41), lo_put(42, 3, 'written'), lo_truncate(lo_open(197, 131072), 100)")
+			pair.primary.Restart(t)
+			resume()
+			pair.waitUntilEqual()
+			require.Equal(t, []uint32{40, 198, 199}, pair.listReplacedObjects())
+		})
+	}
 }
 
 func TestTargetWithoutWALIsScannedUnlessAccepted(t *testing.T) {

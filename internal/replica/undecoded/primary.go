@@ -59,6 +59,8 @@ type collectionChanges struct {
 	RefreshDuration time.Duration `json:"refresh_duration_ns"`
 	// FullScanReason is the result of objectStore.describeFullScan.
 	FullScanReason string `json:"full_scan_reason"`
+	// Horizon is 0, or a transaction ID before which Changes includes every write of a large object.
+	Horizon uint64 `json:"horizon"`
 }
 
 type itemsRequest struct {
@@ -107,7 +109,7 @@ func (s *Service) publishCollections(known topology.State) {
 			IsIndexed: !c.refreshTime.IsZero() && (c.objects == nil || s.history.Version > 0), Layout: c.store.getLayout(),
 		}
 		if c.objects != nil {
-			description.FullScanReason = c.objects.describeFullScan()
+			description.FullScanReason, description.Horizon = c.objects.describeFullScan(), c.objects.clock.horizon
 		}
 		published.collections[name] = publishedCollection{description, c.refreshTime, c.index, c.store}
 	}
@@ -176,8 +178,11 @@ func (s *Service) serveItems(ctx context.Context, request itemsRequest, send fun
 	if err != nil {
 		return err
 	}
-	c := published.collections[request.Name]
-	if !c.description.IsIndexed || c.store.getLayout() != request.Layout {
+	c, isListed := published.collections[request.Name]
+	if !isListed && request.Name == largeObjectsName {
+		// A replica needs the evidence before it removes its last objects.
+		c.store = &objectStore{pool: s.pool}
+	} else if !c.description.IsIndexed || c.store.getLayout() != request.Layout {
 		return rpc.Errorf(rpc.CodeUnavailable, "%s has changed on the primary", describeCollection(request.Name))
 	}
 	var items []item

@@ -191,7 +191,7 @@ func (s *Service) reachSums(ctx context.Context, known topology.State, sums Sums
 	if err := s.countReplacedObjects(ctx); err != nil || s.follower.replacedCount <= replacedCount || known.IsAccepted(replacedObjectsName) {
 		return err
 	}
-	return fmt.Errorf("this copy had large objects that the primary lacks; see %s in lagproof status", replacedObjectsName)
+	return fmt.Errorf("this copy has saved a large object that may exist nowhere else; see %s in lagproof status", replacedObjectsName)
 }
 
 // flushWAL lets a replica's tracker see a client's asynchronous commit.

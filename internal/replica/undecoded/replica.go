@@ -23,6 +23,8 @@ type followerState struct {
 	followedTimes map[string]time.Time
 	// provedAttempt is the latest attempt whose proof succeeded. Nothing is written until it is decided.
 	provedAttempt uint64
+	// completedEpoch and completedHorizon are those of the latest round that wrote every changed large object.
+	completedEpoch, completedHorizon uint64
 	// replacedCount is the number of objects in lagproof.replaced_large_object.
 	replacedCount int64
 }
@@ -80,6 +82,9 @@ func (s *Service) applyChanges(ctx context.Context, known topology.State, isInPa
 			failures = append(failures, fmt.Errorf("%s: %w", describeCollection(changes.Name), err))
 		} else if changes.IsIndexed || changes.IsAcceptedAsEmpty {
 			s.follower.followedTimes[changes.Name] = requestTime.Add(-changes.Age)
+			if changes.Horizon > 0 {
+				s.follower.completedEpoch, s.follower.completedHorizon = known.Epoch, changes.Horizon
+			}
 		}
 	}
 	return cmp.Or(failures...)
@@ -170,13 +175,20 @@ func (s *Service) followHistory(ctx context.Context, known topology.State, c *co
 	if err != nil {
 		return err
 	}
+	next := origin{epoch: known.Epoch, history: cmp.Or(response.History, followed.history)}
 	var copied map[uint64]digest
-	if response.HasLostHistory || !isContinued(known, followed.epoch, s.environment.Node.Site) {
-		copied = c.index.listAgreedEntries()
-	} else if response.History.SessionID == 0 {
-		return nil
+	switch {
+	case response.HasLostHistory || !isContinued(known, followed.epoch, s.environment.Node.Site):
+		copied, next.history, s.follower.completedEpoch = c.index.listAgreedEntries(), response.History, 0
+	case followed.epoch != known.Epoch:
+		next.history = response.History
+	case s.follower.completedEpoch == known.Epoch:
+		next.horizon = s.follower.completedHorizon
+	default:
+		next.horizon = followed.horizon
 	}
-	return s.saveOrigin(ctx, origin{known.Epoch, response.History}, copied)
+	c.objects.followedHorizon = next.horizon
+	return s.saveOrigin(ctx, next, copied)
 }
 
 // newFetchFunc returns a function that uses the items of changes if they cover its keys, and otherwise asks the primary.
@@ -192,7 +204,10 @@ func (s *Service) newFetchFunc(known topology.State, changes collectionChanges, 
 	}
 	primary, _ := s.environment.Config.FindAgent(s.environment.Node.Shard, known.PrimarySite)
 	return func(ctx context.Context, keys []uint64, visit func([]item) error) error {
-		if !slices.ContainsFunc(keys, func(key uint64) bool { return inlineKeys[key].isZero() }) {
+		if !slices.ContainsFunc(keys, func(key uint64) bool {
+			_, isInline := inlineKeys[key]
+			return !isInline
+		}) {
 			items := slices.DeleteFunc(slices.Clone(inlineItems), func(inline item) bool {
 				_, isFound := slices.BinarySearch(keys, inline.Key)
 				return !isFound

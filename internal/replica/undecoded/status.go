@@ -134,9 +134,9 @@ func (s Status) ListConditions() (conditions []readiness.Condition) {
 	if s.ReplacedCount > 0 {
 		conditions = append(conditions, readiness.Condition{
 			Kind: readiness.KindLargeObject, Name: replacedObjectsName, IsTargetOnly: true,
-			Message: fmt.Sprintf("this copy held %s whose content may exist nowhere else, "+
-				"and is now in table lagproof.replaced_large_object", english.Plural(int(s.ReplacedCount), "large object", "")),
-			Remedy: "create those that you need on the primary, and delete the rows of that table here",
+			Message: fmt.Sprintf("this copy held %s that differed from the primary's without proof of a write there; "+
+				"that content may exist nowhere else, and is now in table lagproof.replaced_large_object", english.Plural(int(s.ReplacedCount), "large object", "")),
+			Remedy: "write what the primary lacks or has lost there, and delete the rows of that table here",
 		})
 	}
 	for _, c := range s.Collections {
@@ -165,6 +165,23 @@ func (s Status) ListConditions() (conditions []readiness.Condition) {
 		})
 	}
 	return conditions
+}
+
+// DescribeLoss says what a promotion of this replica may lose.
+func (s Status) DescribeLoss() (lines []string) {
+	for _, c := range s.Collections {
+		switch subject := describeCollection(c.Name); {
+		case c.IsAcceptedAsEmpty:
+		case c.IsFollowed:
+			lines = append(lines, fmt.Sprintf("it may lack the changes of %s from the last %s, even where a row refers to them",
+				subject, c.Delay.Round(time.Second)))
+		case c.BacklogCount > 0:
+			lines = append(lines, fmt.Sprintf("its copy of %s is incomplete, and lacks %d items", subject, c.BacklogCount))
+		default:
+			lines = append(lines, fmt.Sprintf("it is unknown how much of %s it has", subject))
+		}
+	}
+	return lines
 }
 
 // ListPauseConditions names the slowest collections, until the proof of the others on this replica needs at most half of
