@@ -6,7 +6,10 @@ import "time"
 type Schema struct {
 	// Exclude lists tables whose rows are neither copied, fenced nor verified, such as public.cache or
 	// "My Schema".cache. Targets get their definitions only. pg_catalog.pg_largeobject excludes large objects.
+	// catalog.Selection has the other forms of an entry. After start, only lagproof selection reads the two lists.
 	Exclude []string `yaml:"exclude"`
+	// Include, unless it is empty, excludes every existing table that it does not list.
+	Include []string `yaml:"include"`
 	// AllowAllTablesPublications lets the migration start although a publication FOR ALL TABLES may be in use.
 	// Its consumers then receive the changes of schema lagproof, on which a PostgreSQL subscriber stops.
 	AllowAllTablesPublications bool `yaml:"allow_all_tables_publications"`

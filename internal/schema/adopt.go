@@ -83,7 +83,7 @@ func Adopt(
 	if err := replaceInstallation(ctx, environment, transaction, adoption, primary); err != nil {
 		return nil, err
 	}
-	findings, err := compareWithReference(ctx, transaction, primary, environment.Config.Schema.Exclude)
+	findings, err := compareWithReference(ctx, transaction, primary, primary.Exclusions)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func Adopt(
 	if err := ddl.SaveHistory(ctx, transaction, history.payloads); err != nil {
 		return nil, err
 	}
-	unmanaged, err := findUnmanagedTables(ctx, transaction, primary, environment.Config.Schema.Exclude)
+	unmanaged, err := findUnmanagedTables(ctx, transaction, primary, primary.Exclusions)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func replaceInstallation(
 		"(to_regclass('lagproof.ddl_history') IS NOT NULL)::text, true);" +
 		removeInheritedSQL +
 		buildBaseSQL(environment, dialect.GetVersion(transaction.Conn().PgConn()), control.StateResyncRequired, state.Epoch) +
-		completeAdoptionSQL + string(primary.UndoScript)
+		formatExclusionsSQL(primary.Exclusions) + completeAdoptionSQL + string(primary.UndoScript)
 	if _, err := transaction.Exec(ctx, script); err != nil {
 		return fmt.Errorf("install schema lagproof and the fence: %w", err)
 	}

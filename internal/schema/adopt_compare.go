@@ -36,10 +36,11 @@ var definitionDetailsPattern = regexp.MustCompile(`^details of (function|sequenc
 
 // reference is the primary's schema after exactly the statements of History.
 type reference struct {
-	Inventory inventory                            `json:"inventory"`
-	Tables    map[change.TableName]tableDefinition `json:"tables"`
-	History   [][]byte                             `json:"history"`
-	Access    access                               `json:"access"`
+	Inventory  inventory                            `json:"inventory"`
+	Tables     map[change.TableName]tableDefinition `json:"tables"`
+	History    [][]byte                             `json:"history"`
+	Access     access                               `json:"access"`
+	Exclusions []string                             `json:"exclusions,omitempty"`
 	// UndoScript records the replica identities and search paths that lagproof has set, so that it can restore them.
 	UndoScript []byte `json:"undo_script"`
 }
@@ -71,21 +72,20 @@ func (s *Service) loadReference(ctx context.Context, connection *pgx.Conn) (resu
 		return result, err
 	}
 	defer func() { _ = transaction.Rollback(ctx) }()
+	var exclusions []string
 	if _, err = control.ReadPosition(ctx, transaction); errors.Is(err, control.ErrNotInstalled) {
-		_, err = transaction.Exec(ctx, buildDefinitionsSQL(control.StatePrimary, 1))
+		exclusions, _, err = getSelection(s.environment.Config.Schema).Resolve(ctx, transaction)
+		if err != nil {
+			return result, err
+		}
+		_, err = transaction.Exec(ctx, buildDefinitionsSQL(control.StatePrimary, 1)+formatExclusionsSQL(exclusions))
 	}
 	if err == nil {
 		result.History, err = ddl.LoadHistory(ctx, transaction)
 	}
 	for attempt := 0; err == nil && attempt < maxReferenceAttempts; attempt++ {
 		previousCount := len(result.History)
-		if result, err = readReference(
-			ctx,
-			transaction,
-			s.environment.Config.Schema.Exclude,
-		); len(
-			result.History,
-		) == previousCount {
+		if result, err = readReference(ctx, transaction); len(result.History) == previousCount {
 			return result, err
 		}
 	}
@@ -100,8 +100,11 @@ func (s *Service) loadReference(ctx context.Context, connection *pgx.Conn) (resu
 }
 
 // readReference reads the history last, so that it has grown if a statement committed meanwhile.
-func readReference(ctx context.Context, transaction pgx.Tx, exclusions []string) (result reference, err error) {
-	if result.Inventory, result.Tables, err = describeSchema(ctx, transaction, exclusions); err != nil {
+func readReference(ctx context.Context, transaction pgx.Tx) (result reference, err error) {
+	if result.Exclusions, err = catalog.LoadExclusions(ctx, transaction, nil); err != nil {
+		return result, err
+	}
+	if result.Inventory, result.Tables, err = describeSchema(ctx, transaction, result.Exclusions); err != nil {
 		return result, err
 	}
 	if result.Access, err = loadAccess(ctx, transaction); err != nil {

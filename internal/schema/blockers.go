@@ -106,7 +106,11 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 	if err != nil {
 		return nil, err
 	}
-	blockers, err := s.describeUncapturedTables(ctx, connection)
+	exclusions, err := catalog.LoadExclusions(ctx, connection, nil)
+	if err != nil {
+		return nil, err
+	}
+	blockers, err := s.describeUncapturedTables(ctx, connection, exclusions)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +137,7 @@ const uncapturedTablesSQL = `
 		AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = pg_class.oid)
 	ORDER BY 1, 2`
 
-func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.Conn) (blockers []string, err error) {
+func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.Conn, exclusions []string) (blockers []string, err error) {
 	remedy := "drop it there under SET lagproof.bypass_fence = on"
 	if s.isPrimary() {
 		remedy = "copy it with CREATE TABLE AS if you need its rows, and remove it with DROP TABLE IF EXISTS"
@@ -143,7 +147,7 @@ func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.
 	var isCaptured bool
 	_, err = pgx.ForEachRow(rows, []any{&name.Schema, &name.Table, &isCaptured}, func() error {
 		switch {
-		case catalog.IsExcluded(s.environment.Config.Schema.Exclude, name):
+		case catalog.IsExcluded(exclusions, name):
 		case !isCaptured:
 			blockers = append(blockers, fmt.Sprintf(
 				"table %s is not replicated, because this copy has no event triggers; run lagproof apply-definitions", name))

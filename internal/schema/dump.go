@@ -36,6 +36,7 @@ type dump struct {
 	History        [][]byte           `json:"History"`
 	PopulatedViews []change.TableName `json:"PopulatedViews"`
 	Access         access             `json:"Access"`
+	Exclusions     []string           `json:"exclusions,omitempty"`
 }
 
 var errSchemaChanged = rpc.Errorf(rpc.CodeUnavailable, "the schema changed while pg_dump ran")
@@ -124,6 +125,9 @@ func (s *Service) dumpCurrentSnapshot(
 		return result, fmt.Errorf("export a snapshot: %w", err)
 	}
 	if result.History, err = ddl.LoadHistory(ctx, connection); err != nil {
+		return result, err
+	}
+	if result.Exclusions, err = catalog.LoadExclusions(ctx, connection, nil); err != nil {
 		return result, err
 	}
 	if result.PopulatedViews, err = catalog.LoadPopulatedMaterializedViews(ctx, connection); err != nil {

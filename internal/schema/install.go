@@ -52,12 +52,6 @@ func buildBaseSQL(environment *host.Environment, version dialect.Version, state 
 		migrations.BuildRecordSQL(getDefinitionsDigest(version)),
 		buildOptionsSQL(environment.Config.Schema),
 	}
-	for _, name := range environment.Config.Schema.Exclude {
-		parts = append(
-			parts,
-			"INSERT INTO lagproof.excluded_table VALUES ("+postgres.QuoteLiteral(name)+") ON CONFLICT DO NOTHING;",
-		)
-	}
 	return strings.Join(parts, "\n") + "\n"
 }
 
@@ -96,7 +90,10 @@ func (s *Service) installBase(ctx context.Context, connection *pgx.Conn) error {
 	if !errors.Is(err, control.ErrNotInstalled) {
 		return err
 	}
-	script := buildBaseSQL(s.environment, dialect.GetVersion(connection.PgConn()), control.StatePrimary, state.Epoch)
+	script, err := buildPrimarySQL(ctx, s.environment, connection, state.Epoch)
+	if err != nil {
+		return err
+	}
 	if _, err := connection.Exec(ctx, script); err != nil {
 		return fmt.Errorf("create schema lagproof: %w", err)
 	}
@@ -158,4 +155,20 @@ func createEventTriggers(ctx context.Context, starter transactionStarter) error 
 		return fmt.Errorf("create event triggers: %w", err)
 	}
 	return nil
+}
+
+// formatExclusionsSQL returns the statements that follow buildBaseSQL.
+func formatExclusionsSQL(exclusions []string) string {
+	var script strings.Builder
+	for _, name := range exclusions {
+		script.WriteString("INSERT INTO lagproof.excluded_table VALUES (" + postgres.QuoteLiteral(name) + ");\n")
+	}
+	return script.String()
+}
+
+// buildPrimarySQL is buildBaseSQL for the primary on connection, with the tables that the configuration leaves out.
+func buildPrimarySQL(ctx context.Context, environment *host.Environment, connection *pgx.Conn, epoch uint64) (string, error) {
+	exclusions, err := getSelection(environment.Config.Schema).LoadExclusions(ctx, connection)
+	script := buildBaseSQL(environment, dialect.GetVersion(connection.PgConn()), control.StatePrimary, epoch)
+	return script + formatExclusionsSQL(exclusions), err
 }

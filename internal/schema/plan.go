@@ -66,9 +66,13 @@ func (s Step) FormatScript() string {
 func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, error) {
 	state, _ := s.environment.Topology.Get()
 	version := dialect.GetVersion(connection.PgConn())
+	baseSQL, err := buildPrimarySQL(ctx, s.environment, connection, state.Epoch)
+	if err != nil {
+		return nil, err
+	}
 	steps := []Step{{
 		Description: "Create schema lagproof with its tables and functions, and the publications",
-		SQL:         buildBaseSQL(s.environment, version, control.StatePrimary, state.Epoch),
+		SQL:         baseSQL,
 		UndoSQL:     dropPublicationsSQL + dropSchemaSQL,
 	}}
 	tableSteps, err := s.planTables(ctx, connection)
@@ -91,7 +95,11 @@ func (s *Service) buildPlan(ctx context.Context, connection *pgx.Conn) ([]Step, 
 
 // planTables returns a step for each table that lacks more than a pending fence.
 func (s *Service) planTables(ctx context.Context, connection *pgx.Conn) ([]Step, error) {
-	states, err := ddl.LoadTableStates(ctx, connection, s.environment.Config.Schema.Exclude)
+	exclusions, err := getSelection(s.environment.Config.Schema).LoadExclusions(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	states, err := ddl.LoadTableStates(ctx, connection, exclusions)
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,8 @@ func restoreDump(ctx context.Context, environment *host.Environment, transaction
 		return err
 	}
 	state, _ := environment.Topology.Get()
-	script := buildBaseSQL(environment, dialect.GetVersion(transaction.Conn().PgConn()), control.StateCopying, state.Epoch)
+	script := buildBaseSQL(environment, dialect.GetVersion(transaction.Conn().PgConn()), control.StateCopying, state.Epoch) +
+		formatExclusionsSQL(source.Exclusions)
 	if _, err := transaction.Exec(ctx, script); err != nil {
 		return fmt.Errorf("create schema lagproof: %w", err)
 	}

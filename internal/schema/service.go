@@ -115,6 +115,7 @@ func New(environment *host.Environment) (*Service, error) {
 	CheckEndpoint.Handle(environment.Server, s.inspectDatabase)
 	handle(s, PlanEndpoint, s.buildPlan)
 	handle(s, InstallEndpoint, s.installPrimary)
+	handleRequest(s, SelectionEndpoint, s.changeSelection)
 	handleRequest(s, InstallFencesEndpoint, s.requireFences)
 	handle(s, CheckCutoverEndpoint, func(ctx context.Context, connection *pgx.Conn) (Status, error) {
 		return s.refreshStatus(ctx, connection, true)

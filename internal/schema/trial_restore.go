@@ -16,7 +16,6 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
-	"lagproof.dev/lagproof/internal/pg/dialect"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema/control"
@@ -66,7 +65,10 @@ func (r *trialRestorer) createDump(ctx context.Context, connection *pgx.Conn) (t
 			// The dump needs lagproof's functions. Their creation locks none of the application's tables.
 			_, err := control.ReadPosition(ctx, transaction)
 			if errors.Is(err, control.ErrNotInstalled) {
-				_, err = transaction.Exec(ctx, buildBaseSQL(r.environment, dialect.GetVersion(connection.PgConn()), control.StatePrimary, 1))
+				var script string
+				if script, err = buildPrimarySQL(ctx, r.environment, connection, 1); err == nil {
+					_, err = transaction.Exec(ctx, script)
+				}
 			}
 			if err != nil {
 				return fmt.Errorf("create schema lagproof: %w", err)
@@ -126,9 +128,9 @@ func (r *trialRestorer) listExtensionTables(ctx context.Context, querier postgre
 	if err != nil {
 		return nil, fmt.Errorf("list the tables of extensions: %w", err)
 	}
-	return slices.DeleteFunc(tables, func(table extensionTable) bool {
-		return catalog.IsExcluded(r.environment.Config.Schema.Exclude, table.Name)
-	}), nil
+	// A target can have tables that the primary's version of the extension lacks.
+	exclusions, _, err := getSelection(r.environment.Config.Schema).Resolve(ctx, querier)
+	return slices.DeleteFunc(tables, func(table extensionTable) bool { return catalog.IsExcluded(exclusions, table.Name) }), err
 }
 
 // compareExtensionTables returns an error for each extension with a table that could not be copied or would never match.

@@ -35,12 +35,8 @@ type EvidenceRequest struct {
 }
 
 func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest) (report.Shard, error) {
-	// A connection proves that the configured exclusions are those of every recorded position.
-	if err := v.service.markerPool.Ping(ctx); err != nil {
-		return report.Shard{}, err
-	}
 	if request.Position != 0 {
-		return v.collectStoredEvidence(request)
+		return v.collectStoredEvidence(ctx, request)
 	}
 	defer v.RetainCheckpoints()()
 	decision, err := v.VerifyNow(ctx)
@@ -52,7 +48,10 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 	if err != nil {
 		return report.Shard{}, err
 	}
-	shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
+	shard, err := v.newReportShard(ctx, record)
+	if err != nil {
+		return shard, err
+	}
 	shard.Reason = v.decideDespiteRefusals(record).Reason
 	if verdict.IsUndecidable(len(record.Sites)) {
 		return shard, nil
@@ -77,7 +76,7 @@ func (v *Verifier) collectEvidence(ctx context.Context, request EvidenceRequest)
 }
 
 // collectStoredEvidence answers from the ledger, because the copies no longer have the trees of the position.
-func (v *Verifier) collectStoredEvidence(request EvidenceRequest) (report.Shard, error) {
+func (v *Verifier) collectStoredEvidence(ctx context.Context, request EvidenceRequest) (report.Shard, error) {
 	history := v.service.ledger
 	var record verdict.Record
 	if err := history.ScanRecords(request.Position, func(next verdict.Record) bool {
@@ -96,7 +95,10 @@ func (v *Verifier) collectStoredEvidence(request EvidenceRequest) (report.Shard,
 			"%s has no recorded checkpoint at position %d; the next is at position %d",
 			v.env.Node.Shard, request.Position, record.Position)
 	}
-	shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
+	shard, err := v.newReportShard(ctx, record)
+	if err != nil {
+		return shard, err
+	}
 	decision, err := v.decideFromHistory(record)
 	if shard.Reason = decision.Reason; err != nil || request.Table == "" {
 		return shard, err
@@ -209,7 +211,10 @@ func (v *Verifier) startCutoverEvidence(start topology.EpochStart) {
 			return err
 		}
 		record.Epoch, record.PrimarySite = start.Epoch-1, start.PreviousSite
-		shard := report.NewShard(v.env.Node.Shard, record, v.env.Config.Schema.Exclude)
+		shard, err := v.newReportShard(ctx, record)
+		if err != nil {
+			return err
+		}
 		if shard.Verdict == verdict.Match {
 			shard.Tables = report.NewTables([]string{start.Site}, map[string]map[string]report.Copy{
 				start.Site: digests,

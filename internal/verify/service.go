@@ -60,7 +60,6 @@ func New(
 	// Capture waits for the synchronous standby, so the emitter of a marker need not.
 	poolConfig.ConnConfig.RuntimeParams["synchronous_commit"] = "local"
 	service := &Service{env: env, logClient: logClient, hasher: hasherService, replica: replicaService}
-	poolConfig.AfterConnect = service.checkExclusions
 	if service.markerPool, err = pgxpool.NewWithConfig(context.Background(), poolConfig); err != nil {
 		return nil, fmt.Errorf("create the marker connection pool: %w", err)
 	}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -92,7 +91,5 @@ func queryFingerprints(
 			}
 		}
 	}
-	return slices.DeleteFunc(fingerprints, func(fingerprint Fingerprint) bool {
-		return IsExcluded(exclusions, fingerprint.Name)
-	}), nil
+	return RemoveExcluded(ctx, querier, exclusions, fingerprints, func(table Fingerprint) change.TableName { return table.Name })
 }

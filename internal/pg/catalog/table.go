@@ -92,7 +92,7 @@ func (t *Table) GetWritableColumns() []Column {
 	return slices.DeleteFunc(slices.Clone(t.Columns), func(column Column) bool { return column.IsGenerated })
 }
 
-// IsExcluded reports whether exclusions, the value of schema.exclude, lists name.
+// IsExcluded reports whether exclusions, a result of LoadExclusions, lists name.
 func IsExcluded(exclusions []string, name change.TableName) bool {
 	return len(exclusions) > 0 && slices.Contains(exclusions, name.String())
 }
@@ -100,7 +100,10 @@ func IsExcluded(exclusions []string, name change.TableName) bool {
 // LoadTables returns the migrated tables in name order. It locks no table.
 func LoadTables(ctx context.Context, querier postgres.Querier, exclusions []string) ([]*Table, error) {
 	tables, err := queryTables(ctx, querier, tablesQuery)
-	return slices.DeleteFunc(tables, func(table *Table) bool { return IsExcluded(exclusions, table.Name) }), err
+	if err != nil {
+		return nil, err
+	}
+	return RemoveExcluded(ctx, querier, exclusions, tables, func(table *Table) change.TableName { return table.Name })
 }
 
 // LoadTablesByOID returns those of the tables with oids that exist, in name order. It locks no table.

@@ -158,7 +158,7 @@ func (a *adopter) inspectStandby(ctx context.Context, conn *pgx.Conn) (findings 
 	addError(own.Archive != "" && own.Archive == primary.Archive, "the WAL archive",
 		"has the primary's archive_command or archive_library, so a restore of the primary could follow this server's new timeline",
 		"Give this server an archive of its own, or set archive_mode = off.")
-	if len(a.env.Config.Schema.Exclude) > 0 {
+	if len(a.env.Config.Schema.Exclude)+len(a.env.Config.Schema.Include) > 0 {
 		findings = append(findings, preflight.Finding{
 			Severity: preflight.SeverityWarning, Object: "schema.exclude",
 			Problem: "names tables that this standby has too, and their rows would be stale after a cutover",

@@ -156,7 +156,7 @@ func (f *Follower) sendHotPages(ctx context.Context, remainingPageCount int64, s
 
 func (f *Follower) sendSampledKeys(ctx context.Context, conn *pgx.Conn, heap hotRelation, send func(hotBatch) error) error {
 	tables, err := catalog.LoadTablesByOID(ctx, conn, []uint32{heap.TableOID})
-	if err != nil || len(tables) == 0 || len(tables[0].KeyColumns) == 0 || catalog.IsExcluded(f.env.Config.Schema.Exclude, tables[0].Name) {
+	if err != nil || len(tables) == 0 || len(tables[0].KeyColumns) == 0 {
 		return err
 	}
 	table, keyColumns := tables[0], tablesql.GetKeyColumns(tables[0])

@@ -122,7 +122,7 @@ func listCollections(ctx context.Context, querier postgres.Querier, exclusions [
 	if err != nil {
 		return nil, fmt.Errorf("look for large objects and unlogged tables: %w", err)
 	}
-	return slices.DeleteFunc(listed, func(entry listedCollection) bool { return catalog.IsExcluded(exclusions, entry.TableName) }), nil
+	return catalog.RemoveExcluded(ctx, querier, exclusions, listed, func(entry listedCollection) change.TableName { return entry.TableName })
 }
 
 // prepareTable fences a table that no event trigger has fenced, and measures it.

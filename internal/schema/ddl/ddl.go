@@ -73,6 +73,8 @@ var (
 	replaySQL string
 	//go:embed sql/gateway_leases.sql
 	gatewayLeasesSQL string
+	//go:embed sql/selection.sql
+	selectionSQL string
 	//go:embed sql/reload.sql
 	reloadSQL string
 	//go:embed sql/unlogged.sql
@@ -97,7 +99,7 @@ func BuildInstallSQL() string {
 		buildTableStatesFunction(), statementSQL, ownerSQL, relinkSQL, pinnedFunctionsSQL, definitionsSQL, staleViewsSQL,
 		reconcileSQL, deferredSQL, isolationSQL, editSQL, sideEffectsSQL, resendSQL, rowSummariesSQL, generatedNamesSQL,
 		indexBuildsSQL, pendingIndexesSQL, primaryOnlySQL, stoppedSequencesSQL, captureSQL, droppedObjectsSQL, replaySQL,
-		partialCopySQL, trialReplaySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL, validationSQL, unloggedSQL,
+		partialCopySQL, trialReplaySQL, reloadSQL, gatewayLeasesSQL, slotGateSQL, selectionSQL, validationSQL, unloggedSQL,
 	}, "\n"))
 }
 

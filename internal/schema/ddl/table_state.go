@@ -56,9 +56,7 @@ func LoadTableStates(ctx context.Context, querier postgres.Querier, exclusions [
 	if err != nil {
 		return nil, fmt.Errorf("read table states: %w", err)
 	}
-	return slices.DeleteFunc(states, func(state TableState) bool {
-		return catalog.IsExcluded(exclusions, state.Name)
-	}), nil
+	return catalog.RemoveExcluded(ctx, querier, exclusions, states, func(state TableState) change.TableName { return state.Name })
 }
 
 // buildTableStatesFunction returns the definition of the SQL function that corresponds to LoadTableStates.

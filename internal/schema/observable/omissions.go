@@ -73,10 +73,14 @@ const omissionsSQL = `
 
 // ListOmissions returns the data of a primary that no verdict covers. exclusions is schema.exclude.
 func ListOmissions(ctx context.Context, querier postgres.Querier, exclusions []string) (omissions []Omission, _ error) {
+	exclusions, err := catalog.LoadExclusions(ctx, querier, exclusions)
+	if err != nil {
+		return nil, err
+	}
 	var kind OmissionKind
 	var name change.TableName
 	rows, _ := querier.Query(ctx, omissionsSQL)
-	_, err := pgx.ForEachRow(rows, []any{&kind, &name.Schema, &name.Table}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&kind, &name.Schema, &name.Table}, func() error {
 		switch {
 		case catalog.IsExcluded(exclusions, name):
 		case kind == OmissionLargeObjects || kind == OmissionSequences:

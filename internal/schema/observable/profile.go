@@ -199,11 +199,15 @@ func (r *Reader) readServer(ctx context.Context) (server Server, err error) {
 func (r *Reader) listColumns(
 	ctx context.Context, typeNames, defaultFunctionNames []string,
 ) (names []string, err error) {
+	exclusions, err := catalog.LoadExclusions(ctx, r.querier, r.exclusions)
+	if err != nil {
+		return nil, err
+	}
 	rows, _ := r.querier.Query(ctx, catalog.ExpandSQL(columnsByTypeSQL), typeNames, defaultFunctionNames)
 	var table change.TableName
 	var column string
 	_, err = pgx.ForEachRow(rows, []any{&table.Schema, &table.Table, &column}, func() error {
-		if !catalog.IsExcluded(r.exclusions, table) {
+		if !catalog.IsExcluded(exclusions, table) {
 			names = append(names, strings.ToValidUTF8(table.String()+"."+column, "?"))
 		}
 		return nil

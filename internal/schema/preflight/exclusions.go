@@ -5,38 +5,30 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
-	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 )
 
-// checkExclusions refuses a misspelled entry, and a list that has changed since the installation.
-func checkExclusions(ctx context.Context, querier postgres.Querier, options Options, facts Facts) ([]Finding, error) {
-	if facts.IsInstalled {
-		return FindChangedExclusions(ctx, querier, options.Schema.Exclude)
-	}
-	rows, _ := querier.Query(ctx, `
-		SELECT nspname, relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-		WHERE relkind IN ('r', 'f') AND (`+catalog.UserSchemaCondition+` OR pg_class.oid = 'pg_largeobject'::regclass)`)
-	names, err := pgx.CollectRows(rows, pgx.RowToStructByPos[change.TableName])
-	var findings []Finding
-	for _, entry := range options.Schema.Exclude {
-		if !slices.ContainsFunc(names, func(name change.TableName) bool { return name.String() == entry }) {
-			findings = append(findings, newError("schema.exclude",
-				fmt.Sprintf("lists %s, which is not a table that stores rows", entry),
-				"Write the name with its schema, as check prints it. List each partition of a partitioned table."))
+// checkExclusions refuses a misspelled entry, and warns if the selection differs from the installed one.
+func checkExclusions(ctx context.Context, querier postgres.Querier, options Options, facts Facts) (findings []Finding, _ error) {
+	exclusions, unmatched, err := options.selection.Resolve(ctx, querier)
+	if err != nil {
+		return nil, err
+	} else if facts.IsInstalled {
+		if !slices.Equal(exclusions, options.Schema.Exclude) {
+			findings = append(findings, Finding{
+				Severity: SeverityWarning, Object: "schema.exclude", Problem: "and schema.include select other tables than the migration covers",
+				Remedy: "Run lagproof selection.",
+			})
 		}
+		return findings, nil
 	}
-	return findings, err
-}
-
-// FindChangedExclusions returns a finding for each entry in which exclusions differ from those of the installation.
-func FindChangedExclusions(ctx context.Context, querier postgres.Querier, exclusions []string) ([]Finding, error) {
-	return queryFindings(ctx, querier, nil, `
-		SELECT 'error', '', 'schema.exclude', format('has changed since start in the entry %s', qualified_name),
-			'Restore the list, or run uninstall and start again.'
-		FROM lagproof.excluded_table AS installed FULL JOIN unnest($1::text[]) AS configured (qualified_name) USING (qualified_name)
-		WHERE installed IS NULL OR configured IS NULL`, exclusions)
+	for _, entry := range unmatched {
+		key := "schema.include"
+		if slices.Contains(options.selection.Exclude, entry) {
+			key = "schema.exclude"
+		}
+		findings = append(findings, newError(key, fmt.Sprintf("lists %s, which is not a table that stores rows", entry),
+			"Write SCHEMA.TABLE as check prints it, SCHEMA.* or extension:NAME."))
+	}
+	return findings, nil
 }

@@ -63,6 +63,8 @@ type Options struct {
 	isInherited bool
 	// canKeepSlots is the result of canStandbyKeepSlots.
 	canKeepSlots bool
+	// selection is the configured one. Inspect replaces Schema.Exclude by the names of the excluded tables.
+	selection catalog.Selection
 }
 
 // Each query returns rows of severity, schema (empty unless the object is a relation), name, problem and remedy.
@@ -90,6 +92,10 @@ func Inspect(ctx context.Context, database postgres.Database, options Options) (
 	}
 	defer postgres.Close(connection)
 
+	options.selection = catalog.Selection{Exclude: options.Schema.Exclude, Include: options.Schema.Include}
+	if options.Schema.Exclude, err = options.selection.LoadExclusions(ctx, connection); err != nil {
+		return Report{}, err
+	}
 	options.canKeepSlots = canStandbyKeepSlots(ctx, database, options.Schema.AllowUnlimitedSlotSize)
 	checks := []func(context.Context, postgres.Querier, Options, Facts) ([]Finding, error){checkServer, checkTarget}
 	if options.IsPrimary {

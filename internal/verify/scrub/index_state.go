@@ -3,7 +3,6 @@ package scrub
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -103,10 +102,10 @@ func queryIndexes(ctx context.Context, querier postgres.Querier, tableOID uint32
 
 func (s *Service) listIndexes(ctx context.Context) ([]indexDefinition, error) {
 	indexes, err := queryIndexes(ctx, s.pool, 0)
-	isExcluded := func(index indexDefinition) bool {
-		return catalog.IsExcluded(s.env.Config.Schema.Exclude, index.Table)
+	if err != nil {
+		return nil, err
 	}
-	return slices.DeleteFunc(indexes, isExcluded), err
+	return catalog.RemoveExcluded(ctx, s.pool, nil, indexes, func(index indexDefinition) change.TableName { return index.Table })
 }
 
 // replaceIndexes adopts the result of a query that began at listedAt, and reports whether an index came or went.

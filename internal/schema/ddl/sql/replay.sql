@@ -276,6 +276,11 @@ DECLARE
     missing_check record;
 BEGIN
     PERFORM lagproof.set_replication_role('replica');
+    IF payload ->> 'tag' = 'CHANGE SELECTION' THEN
+        PERFORM lagproof.apply_selection(payload);
+        PERFORM lagproof.emit_marker(payload ->> 'token', 'ddl', '');
+        RETURN;
+    END IF;
     PERFORM lagproof.require_attached_indexes(lagproof.find_attached_partition(payload)) WHERE has_pending_index;
     -- An earlier release has added this key to a failed statement whose resent rows are not in the log.
     PERFORM lagproof.quarantine_table_rows(jsonb_array_elements_text(payload -> 'resent_tables')::regclass) WHERE payload ? 'keeps_rows';
