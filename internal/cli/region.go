@@ -52,7 +52,8 @@ func newRegionCommand(options *globalOptions) *cobra.Command {
 		Use:   "add SITE",
 		Short: "Run check on a site of the configuration, and start copying to it",
 		Long: "For a new site, first add it and its nodes to the configuration, create their certificates with\n" +
-			"init --certificates-only, start them, and restart the other nodes one at a time.",
+			"init --certificates-only, start them, and restart the other nodes one at a time. A node that is only\n" +
+			"a gateway needs no restart until you cut over to the new site.",
 		Args: cobra.ExactArgs(1),
 		PreRunE: func(command *cobra.Command, arguments []string) error {
 			return options.runWithSession(command, func(command *cobra.Command, session *session) error {

@@ -61,6 +61,8 @@ type attemptRequest struct {
 	ChecksInHold bool `json:"checks_in_hold,omitempty"`
 	// IsRehearsal replaces the commit by an abort.
 	IsRehearsal bool `json:"is_rehearsal,omitempty"`
+	// SkippedSites becomes topology.State.SkippedSites.
+	SkippedSites []string `json:"skipped_sites,omitempty"`
 	// Promotion is set if the attempt IsPromotion.
 	Promotion *topology.Promotion `json:"promotion,omitempty"`
 }

@@ -56,7 +56,7 @@ func (d *Driver) runAttempt(ctx context.Context, request attemptRequest) (Outcom
 		if err := d.checkConfiguration(*state, request); err != nil {
 			return err
 		}
-		state.Promotion = request.Promotion
+		state.Promotion, state.SkippedSites = request.Promotion, request.SkippedSites
 		return state.BeginCutover(request.Cutover)
 	})
 	if err != nil {

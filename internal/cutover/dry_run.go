@@ -80,7 +80,8 @@ func (e *executor) tryPreparation(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if _, err := e.assessShards(ctx); err != nil {
+	// The verifiers skip sites only for a recorded attempt.
+	if _, err := e.assessShards(ctx); err != nil || len(e.request.SkippedSites) > 0 {
 		return err
 	}
 	return e.checkVerdictLatency(ctx)

@@ -45,6 +45,8 @@ type Operator struct {
 	ReportProgress func(message string)
 	// Rehearses makes CutOver succeed with an attempt that is aborted in place of its commit.
 	Rehearses bool
+	// skippedSites is the result of the latest check of the preconditions.
+	skippedSites []string
 
 	// hasSeenChange is set once a change of a copy during an attempt has aborted it.
 	hasSeenChange bool
@@ -119,13 +121,16 @@ func (o *Operator) requestAttempt(
 	}
 	o.ReportProgress(fmt.Sprintf("attempt %d: %s from %s to %s, pausing writes for at most %s",
 		request.Attempt, verb, state.PrimarySite, targetSite, request.MaxPause))
+	if len(request.SkippedSites) > 0 {
+		o.ReportProgress("proceeding without the sites that are still copying: " + strings.Join(request.SkippedSites, ", "))
+	}
 	return o.submitAttempt(ctx, completionContext, driver, request, deadline)
 }
 
 func (o *Operator) newRequest(state topology.State, targetSite string, driver config.Node) attemptRequest {
 	site, _ := o.Config.FindSite(targetSite)
 	return attemptRequest{
-		Epoch: state.Epoch, TargetDurability: site.Durability, RunsHooks: o.Config.Cutover.HasHooks(),
+		Epoch: state.Epoch, TargetDurability: site.Durability, RunsHooks: o.Config.Cutover.HasHooks(), SkippedSites: o.skippedSites,
 		Cutover: topology.Cutover{
 			Attempt: state.Cutover.Attempt + 1, TargetSite: targetSite, DriverNode: driver.Name, MaxPause: o.Config.Cutover.MaxPause,
 			Actor: audit.GetOperator(), StartTime: time.Now(), AllowsDirectWriters: o.Config.Cutover.AllowDirectWriters,

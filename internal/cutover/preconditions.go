@@ -156,7 +156,7 @@ func (o *Operator) checkPreconditions(
 	} else if state.PrimarySite == targetSite {
 		return state, nil, 0
 	}
-	conditions := readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
+	conditions := o.listTargetConditions(ctx, state, targetSite)
 	promptConditions := slices.DeleteFunc(slices.Clone(conditions), func(condition readiness.Condition) bool {
 		return !slices.Contains(promptKinds, condition.Kind)
 	})
@@ -169,7 +169,7 @@ func (o *Operator) checkPreconditions(
 	_, conditions = refreshStatuses(ctx, o.Client, agents)
 	delay := checkIdleRatio * time.Since(startTime)
 	if len(conditions) == 0 {
-		conditions = readiness.SelectForTarget(o.ListConditions(ctx), targetSite)
+		conditions = o.listTargetConditions(ctx, state, targetSite)
 		conditions = history.refreshed.filterConditions(o.Config.Shards, history.omitSchemaInTransit(conditions), time.Now())
 	}
 	return state, conditions, delay

@@ -25,7 +25,7 @@ func verifyShards(ctx context.Context, configuration *config.Config, client *rpc
 
 // verifyShard emits a checkpoint in the shard of source and requires that all copies match there.
 func verifyShard(ctx context.Context, client *rpc.Client, source config.Node) error {
-	decision, err := verify.VerifyEndpoint.Call(ctx, client, source, rpc.Empty{})
+	decision, err := verify.TrialVerdictEndpoint.Call(ctx, client, source, rpc.Empty{})
 	return checkMatch(rpc.Result[verdict.Decision]{Node: source, Response: decision, Err: err})
 }
 

@@ -48,6 +48,8 @@ type Condition struct {
 	IsTargetOnly bool   `json:"is_target_only,omitempty"`
 	Message      string `json:"message"`
 	Remedy       string `json:"remedy,omitempty"`
+	// IsInitialCopy is true if the condition is that the copy has not finished its initial copy.
+	IsInitialCopy bool `json:"is_initial_copy,omitempty"`
 	// Name is set, by FormatName, only if the operator may accept the condition. An acceptance covers every
 	// condition of that name, in any shard and site, until it is revoked.
 	Name string `json:"name,omitempty"`

@@ -57,6 +57,8 @@ type EpochStart struct {
 	PreviousSite string `json:"previous_site"`
 	// FinalPositions maps each shard to the last position of the previous epoch.
 	FinalPositions map[string]change.Position `json:"final_positions"`
+	// SkippedSites were not compared there.
+	SkippedSites []string `json:"skipped_sites,omitempty"`
 	// Promotion is set if the previous site was lost. Whatever it logged after FinalPositions is not part of the log.
 	Promotion *Promotion `json:"promotion,omitempty"`
 }
@@ -124,7 +126,7 @@ func (s *State) CommitCutover(attempt uint64, finalPositions map[string]change.P
 	s.Epoch++
 	start := EpochStart{
 		Epoch: s.Epoch, Attempt: attempt, Site: s.PrimarySite, PreviousSite: s.Cutover.SourceSite,
-		FinalPositions: finalPositions,
+		FinalPositions: finalPositions, SkippedSites: s.SkippedSites,
 	}
 	if s.Cutover.IsPromotion {
 		start.Promotion, s.Promotion = s.Promotion, nil

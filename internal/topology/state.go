@@ -53,6 +53,8 @@ type State struct {
 	Cutover Cutover  `json:"cutover"`
 	// Promotion is the plan of the preparing attempt, if that IsPromotion.
 	Promotion *Promotion `json:"promotion,omitempty"`
+	// SkippedSites are in their initial copy, and need not match for the latest attempt, which is a rollback. It is never modified.
+	SkippedSites []string `json:"skipped_sites,omitempty"`
 	// PendingHooks outlasts its attempt, and prevents the next one unless that is a promotion.
 	PendingHooks PendingHooks `json:"pending_hooks,omitzero"`
 	// LostSites were removed by a promotion. Each rejoins Sites once it has returned and is fenced.

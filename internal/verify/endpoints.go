@@ -20,7 +20,7 @@ import (
 const (
 	// VerifyEndpoint emits a checkpoint and returns the first match or mismatch at or after it.
 	VerifyEndpoint rpc.Endpoint[rpc.Empty, verdict.Decision] = "/verify/now"
-	// WaitForVerdictEndpoint waits for a match or mismatch at exactly one position.
+	// WaitForVerdictEndpoint waits for a match or mismatch at exactly one position, without the sites that a cutover skips.
 	WaitForVerdictEndpoint rpc.Endpoint[VerdictRequest, verdict.Decision] = "/verify/verdict"
 	// MismatchesEndpoint and IncidentsEndpoint return one page of the ledger.
 	MismatchesEndpoint rpc.Endpoint[ledger.Filter, []ledger.Mismatch] = "/verify/mismatches"
@@ -69,8 +69,9 @@ func (s *Service) registerEndpoints() {
 	HandleOnPrimary(s, VerifyEndpoint, func(verifier *Verifier, ctx context.Context, _ rpc.Empty) (verdict.Decision, error) {
 		return verifier.VerifyNow(ctx)
 	})
+	HandleOnPrimary(s, TrialVerdictEndpoint, (*Verifier).runTrial)
 	HandleOnPrimary(s, WaitForVerdictEndpoint, func(verifier *Verifier, ctx context.Context, request VerdictRequest) (verdict.Decision, error) {
-		record, err := verifier.waitForRecord(ctx, request.Position)
+		record, err := verifier.waitForRecord(ctx, request.Position, verifier.getSkippedSites()...)
 		return record.Decide(), err
 	})
 	HandleOnPrimary(s, MismatchesEndpoint, func(_ *Verifier, _ context.Context, filter ledger.Filter) ([]ledger.Mismatch, error) {

@@ -206,7 +206,7 @@ func (v *Verifier) startCutoverEvidence(start topology.EpochStart) {
 			return err
 		}
 		endRetention()
-		record, err := v.waitForRecord(ctx, request.Position)
+		record, err := v.waitForRecord(ctx, request.Position, start.SkippedSites...)
 		if err != nil {
 			return err
 		}

@@ -132,12 +132,13 @@ func (v *Verifier) EmitCheckpoint(
 	})
 }
 
-// waitForRecord waits until the checkpoint at position is a mismatch, or every copy has sealed it.
-func (v *Verifier) waitForRecord(ctx context.Context, position change.Position) (verdict.Record, error) {
+// waitForRecord waits until the checkpoint at position is a mismatch, or every copy but those of skippedSites has sealed it.
+func (v *Verifier) waitForRecord(ctx context.Context, position change.Position, skippedSites ...string) (verdict.Record, error) {
 	var record verdict.Record
 	var readError error
 	_, err := v.progress.WaitUntil(ctx, func(progress) bool {
 		record, _, readError = v.service.ledger.GetRecord(position)
+		record = removeSites(record, skippedSites)
 		return readError != nil || record.Decide().Verdict != verdict.Pending ||
 			len(record.Checkpoints) >= max(1, len(record.Sites))
 	})

@@ -163,7 +163,9 @@ func (s *summarizer) checkShard(shard Shard) {
 	for _, shardCopy := range shard.Copies {
 		blocker := s.getCopyBlocker(shard, shardCopy)
 		isExplained = isExplained || blocker != "" || shardCopy.IsBehind
-		s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site, blocker)
+		s.addConditions(readiness.NewConditions(readiness.Condition{
+			Kind: readiness.KindCopy, Shard: shard.Name, Site: shardCopy.Site, IsInitialCopy: shardCopy.State == StateCopying,
+		}, blocker)...)
 		if shardCopy.IsBehind && shardCopy.State != StateUnreachable {
 			s.addBlockers(readiness.KindCopy, shard.Name, shardCopy.Site, s.describeLag(shardCopy))
 		}
