@@ -28,7 +28,9 @@ BEGIN
         FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE prrelid = relation_oid AND pubname ~ '{{publication_pattern}}'
         UNION ALL
         SELECT format('DROP TRIGGER %I ON %s', tgname, relation_oid)
-        FROM pg_trigger WHERE tgrelid = relation_oid AND tgname IN ('lagproof_fence', 'lagproof_encoding')
+        FROM pg_trigger WHERE tgrelid = relation_oid AND (tgname = 'lagproof_encoding'
+            -- A write through a parent fires only the parent's statement triggers.
+            OR tgname = 'lagproof_fence' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = relation_oid))
     LOOP
         EXECUTE statement;
     END LOOP;
