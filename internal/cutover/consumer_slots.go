@@ -29,6 +29,8 @@ const RestrictPublicationEndpoint rpc.Endpoint[string, consumer.Publication] = "
 const (
 	// exportSlotsEndpoint takes an attempt, and returns the consumers' slots that it moves from the source.
 	exportSlotsEndpoint rpc.Endpoint[uint64, consumer.Export] = "/cutover/export-slots"
+	// listSlotsEndpoint is exportSlotsEndpoint without any effect.
+	listSlotsEndpoint rpc.Endpoint[rpc.Empty, consumer.Export] = "/cutover/list-slots"
 	// settleSlotsEndpoint takes an attempt, and returns the copy's records once they reflect its decision.
 	settleSlotsEndpoint rpc.Endpoint[uint64, []consumer.Record] = "/cutover/settle-slots"
 
@@ -48,6 +50,9 @@ type slotMover struct {
 func newSlotMover(resolver *Resolver) *slotMover {
 	m := &slotMover{Resolver: resolver}
 	exportSlotsEndpoint.Handle(m.environment.Server, m.exportSlots)
+	listSlotsEndpoint.Handle(m.environment.Server, func(ctx context.Context, _ rpc.Empty) (consumer.Export, error) {
+		return m.loadExport(ctx)
+	})
 	settleSlotsEndpoint.Handle(m.environment.Server, func(ctx context.Context, attempt uint64) ([]consumer.Record, error) {
 		if _, err := m.waitUntilResolved(ctx, attempt); err != nil {
 			return nil, err
@@ -120,9 +125,24 @@ func (m *slotMover) prepareTarget(ctx context.Context, attempt uint64) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := m.runAction(ctx, func(ctx context.Context, connection *pgx.Conn) error {
+	return describeMoveError(m.runAction(ctx, func(ctx context.Context, connection *pgx.Conn) error {
 		return export.PrepareTarget(ctx, connection, attempt)
-	}); err != nil {
+	}))
+}
+
+// tryTarget is prepareTarget without an effect that outlasts connection.
+func (m *slotMover) tryTarget(ctx context.Context, connection *pgx.Conn) error {
+	known, _ := m.environment.Topology.Get()
+	source, _ := m.environment.Config.FindAgent(m.environment.Node.Shard, known.PrimarySite)
+	export, err := listSlotsEndpoint.Call(ctx, m.environment.Client, source, rpc.Empty{})
+	if err != nil || len(export.Slots) == 0 {
+		return err
+	}
+	return describeMoveError(export.TryTarget(ctx, connection))
+}
+
+func describeMoveError(err error) error {
+	if err != nil {
 		return fmt.Errorf("move the consumers' slots: %w; lagproof accept slot:NAME leaves a slot behind", err)
 	}
 	return nil

@@ -94,6 +94,11 @@ func (p *Participant) tryPreparation(ctx context.Context, request attemptRequest
 		return rpc.Empty{}, err
 	}
 	defer postgres.Close(session)
+	if p.environment.Node.Site == request.TargetSite {
+		if err := p.slotMover.tryTarget(ctx, session); err != nil {
+			return rpc.Empty{}, err
+		}
+	}
 	slotName := control.SlotPrefix + "trial_" + strings.ToLower(rand.Text())
 	_, err = session.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_create_logical_replication_slot($1, 'pgoutput', true)", slotName)
 	if err != nil {

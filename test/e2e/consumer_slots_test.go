@@ -59,7 +59,9 @@ func TestConsumersFollowACutoverAndARollback(t *testing.T) {
 		harness.WaitUntil(t, description, func() bool { return pgtest.QueryValue[bool](t, dsn, sql, arguments...) })
 	}
 
-	cluster.MustRun("cutover", "--to", "cloud-a", "--rehearse", "--timeout", harness.Timeout.String())
+	for _, option := range []string{"--dry-run", "--rehearse"} {
+		cluster.MustRun("cutover", "--to", "cloud-a", option, "--timeout", harness.Timeout.String())
+	}
 	waitForSQL("the rehearsal leaves nothing behind", cluster.GetDSN(0, "cloud-a"), `SELECT NOT EXISTS (
 		SELECT slot_name FROM pg_replication_slots WHERE slot_name IN ('archive', 'warehouse')
 		UNION SELECT pubname FROM pg_publication WHERE pubname !~ '^lagproof')`)

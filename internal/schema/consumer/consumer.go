@@ -6,9 +6,12 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -138,9 +141,31 @@ func (e Export) PrepareTarget(ctx context.Context, connection *pgx.Conn, attempt
 		if slot.IsFailover && version >= failoverSlotVersion {
 			arguments += ", failover => true"
 		}
-		if _, err := connection.Exec(ctx, postgres.FormatPluginSlotCreation("$1", "$2", arguments), slot.Name, slot.Plugin); err != nil {
-			return fmt.Errorf("create slot %s with plugin %s: %w", slot.Name, slot.Plugin, err)
+		if err := slot.create(ctx, connection, slot.Name, arguments); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (s Slot) create(ctx context.Context, connection *pgx.Conn, name, arguments string) error {
+	if _, err := connection.Exec(ctx, postgres.FormatPluginSlotCreation("$1", "$2", arguments), name, s.Plugin); err != nil {
+		return fmt.Errorf("create slot %s with plugin %s: %w", s.Name, s.Plugin, err)
+	}
+	return nil
+}
+
+// TryTarget is PrepareTarget with temporary slots, which end with connection, and without lasting publications.
+func (e Export) TryTarget(ctx context.Context, connection *pgx.Conn) error {
+	for _, slot := range e.Slots {
+		if err := slot.create(ctx, connection, control.SlotPrefix+"trial_"+strings.ToLower(rand.Text()), ", temporary => true"); err != nil {
+			return err
+		}
+	}
+	transaction, err := connection.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = copyPublications(ctx, transaction, e.Publications)
+	return cmp.Or(err, transaction.Rollback(ctx))
 }

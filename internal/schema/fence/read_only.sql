@@ -7,6 +7,10 @@ RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     statement text;
 BEGIN
+    -- This is the only query of a call in the pause.
+    IF NOT is_read_only AND NOT EXISTS (SELECT FROM pg_db_role_setting, pg_options_to_table(setconfig) WHERE {{is_own_setting}}) THEN
+        RETURN;
+    END IF;
     FOR statement IN
         WITH this_database AS (
             SELECT oid, datname FROM pg_database WHERE datname = current_database() AND pg_has_role(datdba, 'USAGE')
