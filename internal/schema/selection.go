@@ -43,6 +43,9 @@ const selectionChangesSQL = `
 	LEFT JOIN pg_class ON pg_class.oid = to_regclass(qualified_name) AND relkind = 'r' LEFT JOIN pg_namespace ON pg_namespace.oid = relnamespace
 	WHERE installed IS NULL OR selected IS NULL ORDER BY 2 DESC, 1`
 
+// changeSelectionSQL outlasts the lease that each gateway holds on lagproof's publications for half a second at a time.
+const changeSelectionSQL = "SET LOCAL lock_timeout = '2s'; SELECT lagproof.change_selection(%s, %t);\n"
+
 func getSelection(options config.Schema) catalog.Selection {
 	return catalog.Selection{Exclude: options.Exclude, Include: options.Include}
 }
@@ -71,7 +74,7 @@ func (s *Service) changeSelection(ctx context.Context, connection *pgx.Conn, req
 	defer s.installMutex.Unlock()
 	var steps []Step
 	for _, next := range changes {
-		statement := fmt.Sprintf("SELECT lagproof.change_selection(%s, %t);\n", postgres.QuoteLiteral(next.Table), next.IsExcluded)
+		statement := fmt.Sprintf(changeSelectionSQL, postgres.QuoteLiteral(next.Table), next.IsExcluded)
 		if next.name.Table == "" {
 			if err := execAtomically(ctx, connection, statement); err != nil {
 				return nil, fmt.Errorf("change the selection of %s: %w", next.Table, err)

@@ -205,8 +205,8 @@ func (s *Service) removeObjects(ctx context.Context, connection *pgx.Conn, reque
 		if err := fence.ReleaseSequences(ctx, connection, request.PrimarySequences); err != nil {
 			return err
 		}
-		if err := fence.ResetReadOnly(ctx, connection); err != nil {
-			return err
+		if _, err := connection.Exec(ctx, "SELECT lagproof.set_read_only(false), lagproof.resume_publications()"); err != nil {
+			return fmt.Errorf("undo the settings of a replica: %w", err)
 		}
 		if _, err := connection.Exec(ctx, "SELECT FROM lagproof.fence FOR UPDATE; SELECT lagproof.release_large_objects()"); err != nil {
 			return fmt.Errorf("restore the grants of the large object functions: %w", err)

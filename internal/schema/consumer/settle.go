@@ -104,20 +104,8 @@ func (r Record) advanceToStart(ctx context.Context, connection *pgx.Conn) error 
 	return nil
 }
 
-// resumePublicationsSQL leaves a publication alone that the application or a rollback has redefined.
-const resumePublicationsSQL = `DO $$
-DECLARE
-    suspended record;
-BEGIN
-    FOR suspended IN
-        DELETE FROM lagproof.suspended_publication
-        WHERE NOT EXISTS (SELECT FROM lagproof.consumer_slot WHERE end_lsn IS NOT NULL AND NOT is_dropped) RETURNING *
-    LOOP
-        CONTINUE WHEN NOT EXISTS (SELECT FROM pg_publication
-            WHERE pubname = suspended.publication_name AND NOT (pubinsert OR pubupdate OR pubdelete OR pubtruncate));
-        EXECUTE format('ALTER PUBLICATION %I SET (publish = %L)', suspended.publication_name, suspended.publish_option);
-    END LOOP;
-END $$`
+const resumePublicationsSQL = `SELECT lagproof.resume_publications()
+	WHERE NOT EXISTS (SELECT FROM lagproof.consumer_slot WHERE end_lsn IS NOT NULL AND NOT is_dropped)`
 
 func (r Record) dropEndedSlot(ctx context.Context, connection *pgx.Conn) error {
 	if err := r.dropSlot(ctx, connection); err != nil {

@@ -34,4 +34,16 @@ BEGIN
         END IF;
     END IF;
 END $$;
-REVOKE ALL ON FUNCTION lagproof.mark_consumer_slots FROM PUBLIC;
+
+-- resume_publications leaves a publication alone that the application or a rollback has redefined.
+CREATE OR REPLACE FUNCTION lagproof.resume_publications()
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    suspended record;
+BEGIN
+    FOR suspended IN DELETE FROM lagproof.suspended_publication RETURNING * LOOP
+        CONTINUE WHEN NOT EXISTS (SELECT FROM pg_publication WHERE pubname = suspended.publication_name AND {{publish_option}} = '');
+        EXECUTE format('ALTER PUBLICATION %I SET (publish = %L)', suspended.publication_name, suspended.publish_option);
+    END LOOP;
+END $$;
+REVOKE ALL ON FUNCTION lagproof.mark_consumer_slots, lagproof.resume_publications FROM PUBLIC;

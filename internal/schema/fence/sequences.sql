@@ -382,7 +382,7 @@ DECLARE
 BEGIN
     PERFORM FROM lagproof.fence FOR UPDATE;
     -- The emergency SQL of every release calls this function.
-    PERFORM lagproof.set_read_only(false);
+    PERFORM lagproof.set_read_only(false), lagproof.resume_publications();
     -- Until the first sample arrives, the primary can have used a sequence that this copy knows as unused.
     UPDATE lagproof.stopped_sequence SET sampled_value = last_value
     WHERE sampled_value IS NULL AND (is_called OR relation IN (SELECT lagproof.list_estimated_sequences()));
