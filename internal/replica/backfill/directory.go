@@ -21,6 +21,8 @@ const (
 	memberLease = 3 * time.Second
 	// maxPreparationWait is how long targets wait for one that cannot load yet.
 	maxPreparationWait = 20 * time.Second
+	// maxProposalDelay is the same for targets that are loading. Each chunk that it misses would cost a catch-up read.
+	maxProposalDelay = 5 * time.Second
 )
 
 // directory makes each row leave the primary's site once. It runs beside the donor and handles no row. A target reads
@@ -81,6 +83,7 @@ func (d *directory) claimChunks(_ context.Context, request claimRequest) (result
 			delete(d.members, site)
 		} else if other != claimant && time.Since(other.preparationStart) < maxPreparationWait {
 			result.HasPreparingMember = true
+			result.DelaysProposals = result.DelaysProposals || time.Since(other.preparationStart) < maxProposalDelay
 		}
 	}
 	for len(d.offers) > 0 && time.Now().After(d.offers[0].expiry) {
@@ -92,6 +95,9 @@ func (d *directory) claimChunks(_ context.Context, request claimRequest) (result
 	unseen := d.listUnseenOffers(claimant, request)
 	result.Offers = unseen
 	for _, next := range request.Proposals {
+		if result.DelaysProposals && next.Exported == nil {
+			continue
+		}
 		loadedSites := slices.DeleteFunc(d.listLoadedSites(next.tableRange), func(site string) bool { return site == request.Site })
 		suppliers := slices.DeleteFunc(slices.Clone(loadedSites), func(site string) bool { return slices.Contains(request.AvoidedSites, site) })
 		result.IsBehind = result.IsBehind || len(suppliers) > 0

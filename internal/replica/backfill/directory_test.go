@@ -2,6 +2,8 @@ package backfill
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,4 +33,27 @@ func TestDirectoryAssignsEachRangeToTheSiteThatHasOrNeedsItFirst(t *testing.T) {
 		"a later offer displaces no catch-up read")
 	require.Equal(t, []string{"slow"}, claim(claimRequest{Site: "slow"}, proposal{tableRange: first, NeedsDonor: true}))
 	require.Equal(t, []string{"slow"}, claim(claimRequest{Site: "slow", AvoidedSites: []string{"fast"}}, proposal{tableRange: first}))
+}
+
+func TestDirectoryDelaysProposalsWhileASiteReplaysDDL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tested := newDirectory()
+		countOffers := func(request claimRequest) int {
+			request.MaxChunkBytes = 1
+			result, err := tested.claimChunks(t.Context(), request)
+			require.NoError(t, err)
+			return len(result.Offers)
+		}
+		loading := claimRequest{Site: "loading", Proposals: []proposal{{ProposerSite: "loading"}}}
+		ending := claimRequest{Site: "ending", IsPreparing: true}
+		require.Zero(t, countOffers(claimRequest{Site: ending.Site}))
+		require.Equal(t, 1, countOffers(loading))
+		require.Equal(t, 1, countOffers(ending), "the last claim takes the outstanding offer")
+		for range maxProposalDelay / time.Second {
+			require.Zero(t, countOffers(loading))
+			time.Sleep(time.Second)
+			require.Zero(t, countOffers(ending))
+		}
+		require.Equal(t, 1, countOffers(loading), "a long preparation stops no other site")
+	})
 }

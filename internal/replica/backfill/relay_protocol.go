@@ -27,7 +27,7 @@ const (
 type claimRequest struct {
 	Site  string `json:"site"`
 	Epoch uint64 `json:"epoch"`
-	// IsPreparing is true while the site cannot load, because it restores the schema or replays DDL.
+	// IsPreparing is true while the site cannot load, because it restores the schema, ends a round or replays DDL.
 	IsPreparing bool `json:"is_preparing"`
 	// Floor is the latest barrier that the site has received.
 	Floor change.Position `json:"floor"`
@@ -47,6 +47,8 @@ type claimResponse struct {
 	IsBehind bool `json:"is_behind"`
 	// HasPreparingMember is true if another site will soon be able to share chunks.
 	HasPreparingMember bool `json:"has_preparing_member"`
+	// DelaysProposals is true if the directory has ignored the proposals without an exported snapshot for that site's sake.
+	DelaysProposals bool `json:"delays_proposals"`
 }
 
 // tableRange is a range of the primary's tuple IDs. Layout is the result of readRequest.getLayout.

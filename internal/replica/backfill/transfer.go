@@ -64,6 +64,7 @@ type transferState struct {
 	chunkCount, startedCount int
 	startedBytes             int64
 	isClaiming, isExporting  bool
+	hasAnnouncedEnd          bool
 
 	// failureStart is zero unless every call since then has failed. No claim starts before retryTime.
 	failureStart, retryTime time.Time
@@ -163,7 +164,13 @@ func (r *round) startTransfers(isEnding bool) (hasUnclaimedRange bool) {
 			proposals = append(proposals, r.reserveProposal(table, chosen))
 		}
 	}
-	if len(proposals) > 0 || needsOffers && time.Since(r.claimTime) > maxClaimInterval {
+	// The last claim of a round takes the outstanding offers, and makes the directory delay further ones.
+	isLastClaim := isEnding && mayClaim && !r.hasAnnouncedEnd && r.progress.hasUnsettledTable()
+	if isLastClaim {
+		r.hasAnnouncedEnd = true
+		r.relay.beginPreparation()
+	}
+	if isLastClaim || len(proposals) > 0 || needsOffers && time.Since(r.claimTime) > maxClaimInterval {
 		r.startClaim(proposals)
 	}
 	return hasUnclaimedRange
@@ -255,7 +262,9 @@ func (r *round) startClaim(proposals []*chunk) {
 			if result.IsBehind && !r.isBehind {
 				r.catchUpWindow.setSize(max(r.catchUpWindow.size, r.proposalWindow.size))
 			}
-			if len(proposals) > 0 {
+			if result.DelaysProposals {
+				r.followPreparingMember()
+			} else if len(proposals) > 0 {
 				r.isBehind = result.IsBehind
 			}
 			for _, next := range result.Offers {
@@ -264,6 +273,13 @@ func (r *round) startClaim(proposals []*chunk) {
 			return nil
 		}
 	})
+}
+
+// followPreparingMember ends the round if DDL waits for that, so that the targets replay it at the same time.
+func (r *round) followPreparingMember() {
+	if r.retryTime = time.Now().Add(minRetryDelay); r.hasApplierStopped {
+		r.requestEnd(time.Now())
+	}
 }
 
 // acceptOffer ignores a chunk that the table does not need, or that lacks a transaction which the applier has admitted.
