@@ -51,7 +51,7 @@ type round struct {
 	// arrived are the chunks that wait for a loader.
 	arrived []*chunk
 	// idleConns are the open connections of the loaders that are not among the loaderCount running ones.
-	idleConns   []*pgx.Conn
+	idleConns   []loaderConn
 	loaderCount int
 	// awaiting are the tables that wait for their awaitedNumber, and fetching those in tableFetching that do not.
 	awaiting, fetching []*tableLoad
@@ -65,6 +65,13 @@ type round struct {
 	endTime, earliestEnd time.Time
 	hasApplierStopped    bool
 	hasProgressed        bool
+}
+
+// loaderConn has loaded tableCount tables, the last of which is lastTable.
+type loaderConn struct {
+	conn       *pgx.Conn
+	lastTable  *tableLoad
+	tableCount int
 }
 
 // loadTables runs one round. The applier has reached first, which took preparationDuration.
@@ -101,8 +108,8 @@ func (c *Copier) loadTables(ctx context.Context, state copyState, first barrier,
 	}
 	cancel()
 	_ = r.group.Wait() // handleEvents has returned the first error.
-	for _, conn := range r.idleConns {
-		postgres.Close(conn)
+	for _, idle := range r.idleConns {
+		postgres.Close(idle.conn)
 	}
 	if err := cmp.Or(err, r.getTableFailure()); err != nil || !r.isComplete() {
 		return false, err
@@ -258,16 +265,24 @@ func (r *round) startLoaders(isEnding, isSlotFull bool) error {
 
 // startLoader runs load on a loader's connection, and then complete on the round's goroutine.
 func (r *round) startLoader(table *tableLoad, load func(context.Context, *pgx.Conn) error, complete func(error) error) {
-	var conn *pgx.Conn
+	var used loaderConn
 	if last := len(r.idleConns) - 1; last >= 0 {
-		conn, r.idleConns = r.idleConns[last], r.idleConns[:last]
+		used, r.idleConns = r.idleConns[last], r.idleConns[:last]
 	}
+	if used.lastTable != table {
+		used.lastTable, used.tableCount = table, used.tableCount+1
+	}
+	conn := used.conn
 	r.loaderCount, table.lane.loaderCount = r.loaderCount+1, table.lane.loaderCount+1
 	r.group.Go(func() error {
 		var err error
 		ctx, worker := stage.StartWorker(r.ctx, stage.Load)
 		defer worker.Stop()
 		worker.Set(stage.WaitDatabase)
+		if used.tableCount > maintenance.MaxTablesPerConnection {
+			postgres.Close(conn)
+			conn, used.tableCount = nil, 1
+		}
 		if conn == nil {
 			if conn, err = apply.Connect(ctx, r.env.GetStageDatabase(stage.Load), "copy"); err != nil {
 				return err
@@ -278,7 +293,8 @@ func (r *round) startLoader(table *tableLoad, load func(context.Context, *pgx.Co
 			err = load(ctx, conn)
 		}
 		sendErr := host.SendValue(ctx, r.events, func() error {
-			r.idleConns = append(r.idleConns, conn)
+			used.conn = conn
+			r.idleConns = append(r.idleConns, used)
 			r.loaderCount, table.lane.loaderCount = r.loaderCount-1, table.lane.loaderCount-1
 			return complete(err)
 		})

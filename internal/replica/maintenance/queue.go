@@ -28,6 +28,10 @@ import (
 // MaxBlockingLag is how long after Queue.RecordCaughtUp a build may block the applier.
 const MaxBlockingLag = 5 * time.Second
 
+// MaxTablesPerConnection bounds the caches and plans of a backend, all of which it visits for each change of another table's
+// definition or statistics.
+const MaxTablesPerConnection = 100
+
 // MinLoggedBytes is the size of a table from which the steps of its initial copy are logged.
 const MinLoggedBytes = 16 << 20
 
@@ -355,12 +359,13 @@ func (q *Queue) runWhileBusy(ctx context.Context, work func(context.Context) err
 	return err
 }
 
-// runTasks returns nil once the queue is idle.
+// runTasks returns nil once the queue is idle, or its connection should be replaced.
 func (q *Queue) runTasks(ctx context.Context) (err error) {
 	ctx, worker := stage.StartWorker(ctx, stage.IndexBuild)
 	defer worker.Stop()
 	var conn *pgx.Conn
-	for changed := q.GetChanged(); !q.IsIdle(); changed = q.GetChanged() {
+	usedTables := map[uint32]bool{}
+	for changed := q.GetChanged(); !q.IsIdle() && len(usedTables) < MaxTablesPerConnection; changed = q.GetChanged() {
 		worker.Set(stage.WaitInput)
 		if err := q.env.WaitUntilResumed(ctx); err != nil {
 			return err
@@ -382,6 +387,7 @@ func (q *Queue) runTasks(ctx context.Context) (err error) {
 				return err
 			}
 		}
+		usedTables[next.table.OID] = true
 		startTime := time.Now()
 		err := next.run(ctx, conn)
 		if conn.IsClosed() {
