@@ -13,6 +13,8 @@ var capacitySQL string
 const (
 	// serviceConnectionCount bounds the connections of an agent and its log stores that no configuration key sizes.
 	serviceConnectionCount = 18
+	// largeObjectConnectionCount applies to a shard with large objects.
+	largeObjectConnectionCount = 6
 	// gatewayConnectionCount is a gateway's monitor, its poll of the standby and the two connections of its catalog lease.
 	gatewayConnectionCount = 4
 	// slotsPerCopy is the log's slot and the hasher's. Parallel decoding uses up to parallelSlotsPerCopy.
@@ -89,10 +91,13 @@ func CheckCapacity(copies []Copy, configuration *config.Config) [][]Finding {
 }
 
 func computeDemand(inspected Copy, copies []Copy, configuration *config.Config) demand {
-	var replicaCount, sessionCount int
+	var replicaCount, sessionCount, objectConnectionCount int
 	for _, other := range copies {
 		if other.Shard == inspected.Shard && other.IsPrimary {
 			sessionCount = other.Facts.Capacity.DatabaseClientCount
+			if other.Facts.LargeObjects.Count > 0 {
+				objectConnectionCount = largeObjectConnectionCount
+			}
 		} else if other.Shard == inspected.Shard {
 			replicaCount++
 		}
@@ -116,7 +121,8 @@ func computeDemand(inspected Copy, copies []Copy, configuration *config.Config) 
 		copyCount := configuration.Apply.GetRequiredConnections() + configuration.Copy.Workers + configuration.Schema.IndexWorkers
 		workerCount = max(workerCount, copyCount-result.addedClientCount)
 	}
-	result.ownConnectionCount = serviceConnectionCount + gatewayCount*gatewayConnectionCount + configuration.Scrub.Workers + workerCount
+	result.ownConnectionCount = serviceConnectionCount + gatewayCount*gatewayConnectionCount + configuration.Scrub.Workers +
+		workerCount + objectConnectionCount
 	return result
 }
 

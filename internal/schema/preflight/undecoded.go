@@ -15,8 +15,8 @@ import (
 
 // The costs of a full scan of cached data; see journal/decisions/undecoded-data.md.
 const (
-	scanTimePerObject = 8 * time.Microsecond
-	scanTimePerMiB    = time.Millisecond
+	scanTimePerObject = 12 * time.Microsecond
+	scanTimePerMiB    = 2 * time.Millisecond
 	scanTimePerRow    = 300 * time.Nanosecond
 	// notablePause is the scan time of an unlogged table from which check names it.
 	notablePause = 250 * time.Millisecond
