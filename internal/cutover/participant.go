@@ -80,6 +80,7 @@ func NewParticipant(environment *host.Environment, logClient *changelog.Client, 
 		return participant.GetStatus(), nil
 	})
 	prepareEndpoint.Handle(environment.Server, participant.prepareCopy)
+	tryPreparationEndpoint.Handle(environment.Server, participant.tryPreparation)
 	announceEndpoint.Handle(environment.Server, func(ctx context.Context, attempt uint64) (rpc.Empty, error) {
 		return rpc.Empty{}, fence.AnnounceAttempt(ctx, resolver.pool, attempt)
 	})

@@ -42,6 +42,8 @@ const (
 	sequenceSampleInterval       = 2 * time.Second
 	// readRegionSampleInterval applies to a replica that cannot be promoted.
 	readRegionSampleInterval = 30 * time.Second
+	// A sample of more than maxCheapSampleCount sequences waits for the backlog of a cutover.
+	maxCheapSampleCount = 1000
 )
 
 const unenforcedIndexFormat = "unique index %s is still being built, and would admit duplicates; wait, or promote another site"
@@ -94,7 +96,6 @@ func (p *Participant) registerPromotionEndpoints() {
 		return p.loadSequenceHistory(), nil
 	})
 	survivorEndpoint.Handle(server, p.describeSurvivor)
-	tryPreparationEndpoint.Handle(server, p.tryPreparation)
 	catchUpEndpoint.Handle(server, func(ctx context.Context, finalPosition change.Position) (catchUpResult, error) {
 		if _, err := waitForPosition(ctx, p.pool, finalPosition); err != nil {
 			return catchUpResult{}, err
@@ -217,12 +218,16 @@ func (p *Participant) loadSequenceHistory() fence.SequenceHistory {
 func (p *Participant) sampleSequences(ctx context.Context) error {
 	environment, node := p.environment, p.environment.Node
 	interval := sequenceSampleInterval
+	previousState, _ := environment.Topology.Get()
 	state, err := topology.WaitUntil(ctx, environment.Topology, func(state topology.State) bool {
 		return state.IsRunningAt(node.Site) && state.PrimarySite != node.Site &&
 			!state.IsPreparing(state.Cutover.Attempt)
 	})
 	if err != nil {
 		return err
+	}
+	if previousState.IsPreparing(previousState.Cutover.Attempt) && len(p.loadSequenceHistory().Latest.Sequences) > maxCheapSampleCount {
+		return host.Sleep(ctx, topology.BacklogDuration)
 	}
 	primary, _ := environment.Config.FindAgent(node.Shard, state.PrimarySite)
 	sample := fence.SequenceSample{Time: time.Now()}

@@ -205,11 +205,14 @@ func (s *Service) measureRelease(ctx context.Context, attempt uint64) ([]Release
 	return slices.DeleteFunc(releases, func(release Release) bool { return release.Shard == "" }), nil
 }
 
-// waitForCurrentTransactions returns once every transaction of e that is now queued or open has ended, or ctx has.
+// waitForCurrentTransactions returns once every short transaction of e that is now queued or open has ended, or ctx has.
 func (e *endpoint) waitForCurrentTransactions(ctx context.Context) {
-	numbers := map[*session]uint64{}
+	numbers, roles := map[*session]uint64{}, e.sumRoleHistories()
 	for _, client := range e.listSessions() {
-		numbers[client] = client.getCurrentTransactionNumber()
+		var isLong bool
+		if client.runLocked(func() { isLong = client.runsLongTransactionsLocked(roles) }); !isLong {
+			numbers[client] = client.getCurrentTransactionNumber()
+		}
 	}
 	for client, number := range numbers {
 		for number > 0 && client.getCurrentTransactionNumber() == number && ctx.Err() == nil {

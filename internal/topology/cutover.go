@@ -77,6 +77,9 @@ func (s State) IsPreparing(attempt uint64) bool {
 	return s.Cutover.Attempt == attempt && s.Cutover.Phase == CutoverPreparing
 }
 
+// BacklogDuration is how long after a decision the primary is busy with the transactions that the pause has queued.
+const BacklogDuration = 5 * time.Second
+
 // IsDecided reports whether attempt is known to be committed or aborted.
 func (s State) IsDecided(attempt uint64) bool {
 	return s.Cutover.Attempt >= attempt && !s.IsPreparing(attempt)

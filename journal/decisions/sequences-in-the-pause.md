@@ -42,3 +42,16 @@ An exclusive lock visits the fast-path slots of every possible backend.
 
 So up to 24 sessions take chunks of 200. That divides the time only by the source's free cores. The work stays proportional to the
 sequences times the connections, and only the third option above would end that.
+
+## Results
+
+The gateways' pause with 5,000 sequences, for a cutover and a rollback. Each figure is one switch.
+
+| Set-up | Before | After |
+|---|---|---|
+| All sites on four busy cores, 80 ms apart | 3.97 and 3.69 s | 0.58 to 0.75 s in six switches, with one session |
+| The same with `max_connections = 9200`, and long transactions | | 1.46 and 1.71 s, with 24 sessions |
+| Separate hosts, 563 sessions, 7,500 changes/s, long transactions | | 0.52 and 0.65 s, with one session |
+
+So the goal of 0.5 s is missed. On separate hosts the longest transaction took 1.5 and 1.3 s, because the target's processors were saturated
+for three seconds while it served the backlog. The continuous scrub and the samples of the sequences now wait 5 s for that.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -108,7 +109,7 @@ func (r *rates) getPassInterval(roundDuration time.Duration) time.Duration {
 	return min(interval, settings.MaxAge/passesPerMaxAge)
 }
 
-// waitForRate also suspends the continuous scrub during a cutover attempt.
+// waitForRate also suspends the continuous scrub during a cutover attempt and its backlog.
 func (r *rates) waitForRate(ctx context.Context, byteCount int64, isBackground bool) error {
 	env, cost := r.service.env, int(max(byteCount, minChunkCost))
 	if !isBackground {
@@ -120,10 +121,13 @@ func (r *rates) waitForRate(ctx context.Context, byteCount int64, isBackground b
 	if rate := r.getFixedRate(); err == nil && (rate == 0 || rate > int64(env.Config.Pacing.MinRate)) {
 		err = r.service.governor.WaitForLowPriorityBytes(ctx, cost)
 	}
-	if err != nil {
+	if state, _ := env.Topology.Get(); err != nil || isOutsideCutover(state) {
 		return err
 	}
 	_, err = topology.WaitUntil(ctx, env.Topology, isOutsideCutover)
+	if status, _ := r.service.status.Get(); err == nil && status.TotalBytes > smallCopySize {
+		err = host.Sleep(ctx, topology.BacklogDuration)
+	}
 	return err
 }
 
