@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -20,6 +21,12 @@ const (
 	minReadAheadChangeCount = 256
 	// readersPerConnection is the most connections of the read-ahead for each of config.Apply.Connections.
 	readersPerConnection = 8
+	// Each latencyPerReader of the disk's latency adds a connection, from minReaderCount on. That supplies more lookups than
+	// the writers use. Further ones would only take processor time and memory from them.
+	latencyPerReader = 6 * time.Microsecond
+	minReaderCount   = 24
+	// latencyAverageLength is the number of samples that readAhead.latency follows.
+	latencyAverageLength = 8
 	// lookupsPerQuery is small enough that one batch occupies every connection.
 	lookupsPerQuery = 128
 	// A set samples at most maxQuietTableCount tables that turn out to be cached.
@@ -52,6 +59,8 @@ type readAhead struct {
 	changed             sync.Cond
 	runningCount, limit int
 	limitTime           time.Time
+	// latency is the moving average of the disk's latency, or 0 before its first sample.
+	latency time.Duration
 	// lastQueued is closed once the latest set has started all its queries.
 	lastQueued chan struct{}
 }
@@ -139,7 +148,7 @@ func (r *readAhead) sampleTables(request *readRequest) {
 		}
 		isActive := false
 		if r.acquireSlot(request, true) {
-			r.useSlot(func(conn *pgx.Conn) { isActive, _ = target.sampleReadPaths(r.ctx, conn, changes.netChanges) })
+			r.useSlot(func(conn *pgx.Conn) { isActive, _ = target.sampleReadPaths(r.ctx, conn, changes.netChanges, r.recordLatency) })
 		}
 		if state.sampleInterval = min(max(2*state.sampleInterval, minSampleInterval), maxSampleInterval); isActive {
 			state.sampleInterval = minSampleInterval
@@ -186,7 +195,7 @@ func (r *readAhead) acquireSlot(request *readRequest, isSample bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for r.ctx.Err() == nil && !request.isStopped.Load() {
-		limit := r.limit
+		limit := min(r.limit, max(minReaderCount, int(r.latency/latencyPerReader)))
 		if isSample && time.Since(r.limitTime) > limitRefreshInterval {
 			limit = max(limit, 1)
 		} else if !isSample && limit > 1 {
@@ -225,6 +234,14 @@ func (r *readAhead) useSlot(run func(*pgx.Conn)) {
 	} else {
 		conn.Release()
 	}
+}
+
+func (r *readAhead) recordLatency(latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.latency = cmp.Or(r.latency, latency)
+	r.latency += (latency - r.latency) / latencyAverageLength
+	r.changed.Broadcast()
 }
 
 func (r *readAhead) setLimit(limit int) int {

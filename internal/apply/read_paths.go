@@ -126,7 +126,8 @@ func (p *readPath) readPages(ctx context.Context, conn *pgconn.PgConn, netChange
 }
 
 // sample decides whether the path is active. Two consecutive samples of other rows must agree to activate it.
-func (p *readPath) sample(ctx context.Context, conn *pgconn.PgConn, netChanges []netChange) {
+// It passes the latency of each that waits for the disk to recordLatency.
+func (p *readPath) sample(ctx context.Context, conn *pgconn.PgConn, netChanges []netChange, recordLatency func(time.Duration)) {
 	var sampled []*netChange
 	stride := max(1, len(netChanges)/(16*maxSampleSize))
 	for index := len(netChanges) - 1; index >= 0 && len(sampled) < 2*maxSampleSize; index -= stride {
@@ -136,7 +137,14 @@ func (p *readPath) sample(ctx context.Context, conn *pgconn.PgConn, netChanges [
 	}
 	isSlow := func(rows []*netChange) bool {
 		result := conn.ExecParams(ctx, p.timedSQL, p.buildParameters(rows), nil, tablesql.BinaryFormat, tablesql.BinaryFormat).Read()
-		return result.Err == nil && waitsForDisk(result.Rows[0][0])
+		if result.Err != nil {
+			return false
+		}
+		latency := measureDiskLatency(result.Rows[0][0])
+		if latency > 0 {
+			recordLatency(latency)
+		}
+		return latency > 0
 	}
 	switch half := len(sampled) / 2; {
 	case half < minSampleSize:
@@ -147,22 +155,29 @@ func (p *readPath) sample(ctx context.Context, conn *pgconn.PgConn, netChanges [
 	}
 }
 
-// waitsForDisk interprets the result of readPath.timedSQL.
-func waitsForDisk(times []byte) bool {
+// measureDiskLatency interprets the result of readPath.timedSQL. It returns 0 unless the lookups wait for the disk, and
+// otherwise the lower quartile of the misses, which queues and preemption prolong least.
+func measureDiskLatency(times []byte) time.Duration {
 	const timeSize = 8
 	var totalWait time.Duration
-	missCount := 0
+	var misses []time.Duration
 	for offset := timeSize; offset < len(times); offset += timeSize {
 		microseconds := binary.BigEndian.Uint64(times[offset:]) - binary.BigEndian.Uint64(times[offset-timeSize:])
 		if duration := time.Duration(microseconds) * time.Microsecond; duration >= minMissDuration {
-			missCount, totalWait = missCount+1, totalWait+min(duration, maxMissDuration)
+			misses, totalWait = append(misses, duration), totalWait+min(duration, maxMissDuration)
 		}
 	}
-	return missCount >= minMissCount && totalWait >= minMeanWait*time.Duration(len(times)/timeSize)
+	if len(misses) < minMissCount || totalWait < minMeanWait*time.Duration(len(times)/timeSize) {
+		return 0
+	}
+	slices.Sort(misses)
+	return misses[len(misses)/4]
 }
 
 // sampleReadPaths returns whether a path is active. The caller must hold readPaths.nextSampleTime.
-func (t *table) sampleReadPaths(ctx context.Context, conn *pgx.Conn, netChanges []netChange) (isActive bool, err error) {
+func (t *table) sampleReadPaths(
+	ctx context.Context, conn *pgx.Conn, netChanges []netChange, recordLatency func(time.Duration),
+) (isActive bool, err error) {
 	state := &t.readPaths
 	if state.paths.Load() == nil {
 		paths, err := t.loadReadPaths(ctx, conn)
@@ -186,7 +201,7 @@ func (t *table) sampleReadPaths(ctx context.Context, conn *pgx.Conn, netChanges 
 		if path.kind == pathUpdatedEntry && !state.updatesAddEntries || path.kind == pathStoredValues && !hasToastValues {
 			path.remainingSampleCount.Store(0)
 		} else {
-			path.sample(ctx, conn.PgConn(), netChanges)
+			path.sample(ctx, conn.PgConn(), netChanges, recordLatency)
 		}
 		isActive = isActive || path.isActive()
 	}
