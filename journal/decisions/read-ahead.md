@@ -49,6 +49,20 @@ times the best SQL at 1 ms, and 0.74, 0.60 and 0.69 on the disk, so **the goal o
 
 The first runs had the kernel's read-ahead on and no delay, because the test servers get an empty environment. They showed 0.4 to 0.8 times the best SQL.
 
+## The number of connections
+
+It was always 128. In the [model of a full-size drain](replica-wal-volume.md) with an evicted page cache, those sessions took 8 of the replica's 30 s of processor time, and 2.4 s of
+that were page faults, because each backend maps the shared buffers anew. The disk answered in about 150 µs. Two alternating pairs with 1.5 GB of shared buffers:
+
+| Connections | Time to the verdict, s | Server's processor time, s |
+|---|---|---|
+| 128 | 7.8 and 7.3 | 26.6 and 24.0 |
+| 24 | 6.9 and 7.2 | 22.4 and 22.3 |
+
+With 460 MB of buffers one pair showed no difference. The count now follows the latency of the samples' misses. With that and 120,000 updates, two runs of `BenchmarkUncachedRows` on five
+busy cores gave 0.84 and 1.01 times the plain SQL of 128 connections at 1 ms, and 0.61 and 0.96 times the best on the machine's disk. The plain SQL itself varied from 26,000 to 45,000
+there, so **the goal of 0.8 is shown only at 1 ms**.
+
 ## Limits
 
 GIN, GiST and hash pages, the page that takes a row which leaves its own, and the rows of a table without a key are not read ahead. An entry with many

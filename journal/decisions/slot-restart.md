@@ -38,6 +38,13 @@ slot up to every 100 ms. They had no violation.
 The first attempt at `make chaos-peak` with this change had no result. It shared the machine with other chaos schedules, at a load average
 of 280 or more, and neither finished run completed the initial copy within two minutes, before any fault.
 
+## Later: the primary too
+
+A timeline of the workload `batches` showed nothing applied for the first 4.5 s of a drain of 9 s. One walsender was reading the set-up's insert of a million rows again, which had been
+confirmed long before. A primary that kept up logged no restart points, so every takeover, restart or failover began 15 to 30 s of WAL back. It now gets one each second while that
+distance exceeds 64 MiB, and the wait for the application's transactions ends after a second. In one run each on five busy cores, the drain took 10.5 s before and 6.6 s after,
+which is 0.65 and 1.2 times a subscription's speed there.
+
 ## The whole cluster at peak load
 
 Seconds, as median (range) of three runs of `make chaos-peak`, on 32 AMD EPYC cores with every disk in memory. Before, on `b4dc708`:

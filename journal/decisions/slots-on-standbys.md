@@ -45,7 +45,24 @@ The goal of under 0.1 reads is missed. They are the scrub of the promoted server
 
 That limit also exposed two failovers on 17 that lost a slot, about half a minute after `start`. In the one that was inspected, the standby's copy was still
 temporary: PostgreSQL keeps it so until the primary's `catalog_xmin` has passed the standby's, and its worker backs off meanwhile. The figure for 17 comes from a run that
-waited for the slot, and the rows for 17 above may include such a loss. Logging running transactions sooner would shorten that window; it was not built.
+waited for the slot, and the rows for 17 above may include such a loss. The agent now logs the running transactions twice a second while that copy is temporary. In one run each, the log's slot was protected after 8.6 s instead of 30.8.
+The hasher's took 28 s both times, probably because an idle hasher confirms only every 10 s. The standby's worker can still sleep for 30 s before it sees a new slot, and only a reload of its
+configuration would wake it.
+
+## After the scrub kept a standby's evidence
+
+One run each of the same script, on five busy cores. No table was read in any of them.
+
+| Server, rows | Primary: next match | Pause of regional reads | Replica: next match | Pause |
+|---|---|---|---|---|
+| 16, 500,000 | 0.25 s | 0.5 s | 0.37 s | 0.6 s |
+| 16, 5,000,000 | 0.47 s | 1.0 s | 0.76 s | 0.5 s |
+| 17, 500,000 | 2.7 s | 2.9 s | 0.27 s | 0.5 s |
+| 17, 5,000,000 | 0.15 s | 0.3 s | 0.29 s | 0.4 s |
+| 15 under Patroni, 300,000, in another test | 0.06 s | Not measured | 0.08 s | |
+
+The matches count from the end of the failover, which under Patroni includes 4 s until it has a synchronous standby again. The slower failover on 17 came seconds after `start`, and probably
+lost its slot. The loss of the primary agent's disk cost 1.0 and 1.5 reads of an unwritten table, and regional reads paused for 0.8 and 0.6 s.
 
 ## A slot that is lost anyway
 
