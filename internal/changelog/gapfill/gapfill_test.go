@@ -1,12 +1,16 @@
 package gapfill_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
@@ -97,6 +101,7 @@ func (g *gap) readFill(laterSQL string) (changes []change.Change, err error) {
 	if err != nil {
 		return nil, err
 	}
+	defer fill.Close()
 	pgtest.Exec(g.t, g.dsn, laterSQL)
 	err = fill.ReadFragments(g.t.Context(), segment.Point{}, func(fragment *change.Transaction) error {
 		require.EqualValues(g.t, len(changes), fragment.StartPosition)
@@ -177,6 +182,23 @@ func TestFillHasTheNetEffectOfRandomTransactions(t *testing.T) {
 			require.NoError(t, oracle.CompareTables(t.Context(), g.dsn, g.replicaDSN))
 		})
 	}
+}
+
+func TestFillRetriesRefusedConnections(t *testing.T) {
+	t.Parallel()
+	g := beginGap(t, 15)
+	g.setBase()
+	pgtest.Exec(t, g.dsn, "INSERT INTO event SELECT generate_series(1, 10000)")
+	var attemptCount atomic.Int64
+	g.request.Database.Prepare = func(context.Context, *pgconn.PgConn) error {
+		if attemptCount.Add(1) != 3 {
+			return errors.New("refused")
+		}
+		return nil
+	}
+	changes, err := g.readFill("")
+	require.NoError(t, err)
+	require.Len(t, changes, 10001)
 }
 
 func TestFillIsRefusedWithoutProof(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog/capture"
@@ -21,12 +22,14 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/walscan"
+	"lagproof.dev/lagproof/internal/platform/host"
 )
 
 const (
 	component = "gap fill"
 	// scanInterval is the delay between the reads of the WAL while the slot waits for transactions.
 	scanInterval = 250 * time.Millisecond
+	retryTimeout = time.Minute
 )
 
 // Request describes a gap.
@@ -51,6 +54,28 @@ type Fill struct {
 
 	request Request
 	tables  []*tablePlan
+	// connection stays open, because an overloaded server may accept no other.
+	connection *pgx.Conn
+}
+
+// Close releases the connection.
+func (f *Fill) Close() {
+	if f.connection != nil {
+		postgres.Close(f.connection)
+	}
+}
+
+// retryConnectErrors repeats attempt while the server refuses connections, because the alternative to the fill is a resync.
+func retryConnectErrors(ctx context.Context, attempt func() error) error {
+	backoff := host.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
+	for endTime := time.Now().Add(retryTimeout); ; {
+		err := attempt()
+		if _, isConnectError := errors.AsType[*pgconn.ConnectError](err); !isConnectError || time.Now().After(endTime) {
+			return err
+		} else if backoff.Sleep(ctx) != nil {
+			return err
+		}
+	}
 }
 
 // gapWrites has the net writes of a gap.
@@ -62,35 +87,42 @@ type gapWrites struct {
 
 // Plan reads the WAL of the gap while the slot is being created. It fails unless that proves which rows have changed, and nothing else has.
 func Plan(ctx context.Context, request Request) (*Fill, error) {
-	connection, err := postgres.Connect(ctx, request.Database, component)
+	fill := &Fill{request: request, ChangeCount: 1}
+	err := retryConnectErrors(ctx, func() (err error) {
+		fill.connection, err = postgres.Connect(ctx, request.Database, component)
+		return err
+	})
+	if err == nil {
+		err = retryConnectErrors(ctx, func() error { return fill.plan(ctx) })
+	}
 	if err != nil {
+		fill.Close()
 		return nil, err
 	}
-	defer postgres.Close(connection)
+	return fill, nil
+}
+
+func (f *Fill) plan(ctx context.Context) error {
+	connection, request := f.connection, f.request
 	// The exported snapshot may be read only after scanWAL, and equals this one in every table that the fill accepts.
 	current, err := catalog.LoadFingerprints(ctx, connection, request.Exclusions)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	fill := &Fill{request: request, ChangeCount: 1}
-	writes, err := fill.scanWAL(ctx, connection, current)
+	writes, err := f.scanWAL(ctx, connection, current)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, tuple := range writes.markers.InsertedRows {
 		// The emitter of such a marker repeats it.
 		if kind := walscan.DecodeMarkerKind(tuple); kind != change.MarkerCheckpoint && kind != change.MarkerBarrier {
-			return nil, fmt.Errorf("the gap has a marker of kind %q", kind)
+			return fmt.Errorf("the gap has a marker of kind %q", kind)
 		}
 	}
 	options := pgx.TxOptions{
 		BeginQuery: "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + postgres.QuoteLiteral(request.Slot.SnapshotName),
 	}
-	err = pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error { return fill.planTables(ctx, transaction, writes) })
-	if err != nil {
-		return nil, err
-	}
-	return fill, nil
+	return pgx.BeginTxFunc(ctx, connection, options, func(transaction pgx.Tx) error { return f.planTables(ctx, transaction, writes) })
 }
 
 // scanWAL sets f.Cursor, and returns once every transaction of the gap is visible.

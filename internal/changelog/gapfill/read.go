@@ -23,8 +23,9 @@ import (
 const (
 	// The reads are not paced: they cover no more than the application wrote, and the log waits for them.
 	maxConnectionCount = 6
+	rowsPerConnection  = 2000
 	// A batch has an equal part of a table's rows for each connection, within these bounds.
-	minBatchLength = 100
+	minBatchLength = 500
 	maxBatchLength = 8000
 	// maxFragmentSize bounds a fragment by change.Change.GetSize.
 	maxFragmentSize = 1 << 20
@@ -86,27 +87,33 @@ func (p *tablePlan) appendBatches(batches []batch, operation change.Operation, l
 }
 
 func (f *Fill) readBatches(ctx context.Context, batches []batch, output *fragmentWriter) error {
-	queue := make(chan batch, len(batches))
+	queue, rowCount := make(chan batch, len(batches)), 0
 	for _, next := range batches {
+		rowCount += len(next.locations)
 		queue <- next
 	}
 	close(queue)
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range min(maxConnectionCount, len(batches)) {
-		group.Go(func() error {
-			connection, err := postgres.Connect(ctx, f.request.Database, component)
-			if err != nil && index > 0 {
-				return nil // The server may have no more connections.
-			} else if err != nil {
+	connectCtx, stopConnecting := context.WithCancel(ctx)
+	defer stopConnecting()
+	readQueue := func(connection *pgx.Conn) error {
+		defer stopConnecting()
+		for next := range queue {
+			if err := next.readRows(ctx, connection, f.request.Slot.SnapshotName, output); err != nil {
 				return err
 			}
-			defer postgres.Close(connection)
-			for next := range queue {
-				if err := next.readRows(ctx, connection, f.request.Slot.SnapshotName, output); err != nil {
-					return err
-				}
+		}
+		return nil
+	}
+	group.Go(func() error { return readQueue(f.connection) })
+	for range min(maxConnectionCount-1, rowCount/rowsPerConnection) {
+		group.Go(func() error {
+			connection, err := postgres.Connect(connectCtx, f.request.Database, component)
+			if err != nil {
+				return nil // The first connection is enough.
 			}
-			return nil
+			defer postgres.Close(connection)
+			return readQueue(connection)
 		})
 	}
 	return group.Wait()
@@ -138,12 +145,7 @@ func (b batch) readRows(ctx context.Context, connection *pgx.Conn, snapshotName 
 
 // checkDefinitions fails if DDL since the snapshot may have changed the text of the rows.
 func (f *Fill) checkDefinitions(ctx context.Context) error {
-	connection, err := postgres.Connect(ctx, f.request.Database, component)
-	if err != nil {
-		return err
-	}
-	defer postgres.Close(connection)
-	fingerprints, err := catalog.LoadFingerprints(ctx, connection, f.request.Exclusions)
+	fingerprints, err := catalog.LoadFingerprints(ctx, f.connection, f.request.Exclusions)
 	if err != nil {
 		return err
 	}

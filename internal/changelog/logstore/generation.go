@@ -27,6 +27,14 @@ var errSlotCreationBlocked = errors.New(
 	"creating the slot waits for open or prepared write transactions; see pg_stat_activity and pg_prepared_xacts",
 )
 
+// getCaptureDatabase waits longer for a connection, because an overloaded server accepts one slowly, above all after a failover.
+// The lease ends the attempt if the server stops responding.
+func (l *leader) getCaptureDatabase() postgres.Database {
+	database := l.env.GetStageDatabase(stage.Capture)
+	database.MinConnectTimeout = time.Minute
+	return database
+}
+
 // restartLog replaces the slot. On a primary it begins a generation; elsewhere it prepares for epoch_start.
 func (l *leader) restartLog(ctx context.Context, database databaseState, end segment.Point, cause error) error {
 	startTime, wasPrimary := time.Now(), database.row.State == control.StatePrimary
@@ -49,7 +57,7 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 	var fill *gapfill.Fill
 	var fillError error
 	if wasPrimary {
-		slot, err := capture.StartSlotExport(ctx, l.env.GetDatabase(), l.slotName)
+		slot, err := capture.StartSlotExport(ctx, l.getCaptureDatabase(), l.slotName)
 		if err != nil {
 			return err
 		}
@@ -59,7 +67,9 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 			defer func() { <-slot.Done; blockage.Stop() }()
 			return l.confirmStartAfterSlot(ctx, slot)
 		})
-		fill, fillError = l.planFill(ctx, database, end, slot)
+		if fill, fillError = l.planFill(ctx, database, end, slot); fill != nil {
+			defer fill.Close()
+		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
@@ -137,7 +147,7 @@ func (l *leader) planFill(
 		return nil, err
 	}
 	return gapfill.Plan(ctx, gapfill.Request{
-		Database: l.env.GetStageDatabase(stage.Capture), Exclusions: l.env.Config.Schema.Exclude,
+		Database: l.getCaptureDatabase(), Exclusions: l.env.Config.Schema.Exclude,
 		Base: base, WALStart: database.anchor.WALStart, Slot: slot,
 	})
 }

@@ -81,7 +81,7 @@ func (l *leader) runPipeline(ctx context.Context, start anchor, firstEpoch uint6
 	p := &pipeline{
 		leader: l, start: start, builder: &segment.Builder{},
 		stream: capture.NewStream(capture.Options{
-			Database: l.env.GetStageDatabase(stage.Capture), Slot: l.slotName, SpoolDirectory: l.spoolDirectory,
+			Database: l.getCaptureDatabase(), Slot: l.slotName, SpoolDirectory: l.spoolDirectory,
 			After: start.Cursor, OnContinuity: func() { close(continuity) }, IsUrgent: l.isCutoverPreparing,
 			OnPreview: func(event capture.PreviewEvent) error {
 				return host.SendValue(ctx, inputs, pipelineInput{event: event})

@@ -124,6 +124,7 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout
 	}
+	config.ConnectTimeout = max(config.ConnectTimeout, database.MinConnectTimeout)
 	dialer := net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 5},
 	}

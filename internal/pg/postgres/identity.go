@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -67,6 +68,8 @@ type Database struct {
 	// OnConnect, unless it is nil, receives each new connection to the copy. standbyAddress is that of ConnectToStandby,
 	// or empty.
 	OnConnect func(connection *pgconn.PgConn, standbyAddress string)
+	// MinConnectTimeout is for a caller that already has a connection, which tells it if the server stops responding.
+	MinConnectTimeout time.Duration
 	// OnNotice, unless it is nil, receives the notices of each connection.
 	OnNotice pgconn.NoticeHandler
 }

@@ -58,10 +58,11 @@ type heldCommit struct {
 
 // Run adds the transactions of the gap to Files. The result is ErrUnavailable if a write may be missing.
 func (n NetScan) Run(ctx context.Context) error {
-	server, err := Open(ctx, n.Database)
+	server, err := openConnected(ctx, n.Database)
 	if err != nil {
 		return err
 	}
+	defer server.disconnect()
 	for _, file := range n.Files {
 		file.Versions, file.Removed.HasOtherEncoding = map[RowLocation]VersionKind{}, server.isUTF8 == 0
 	}
@@ -84,13 +85,13 @@ func (n NetScan) Run(ctx context.Context) error {
 	err = collector.scanGap(ctx, Horizon{WALStart: n.WALStart, OldestXID: 1}, func() (change.LSN, bool, error) {
 		final, err := n.PollEnd()
 		if err == nil {
-			collector.server, err = Open(ctx, n.Database)
+			err = server.refreshEnd(ctx)
 		}
 		if err != nil || final != 0 {
 			end = final
 			return final, true, err
 		}
-		return collector.server.GetEnd(), false, nil
+		return server.GetEnd(), false, nil
 	})
 	if err != nil {
 		return err

@@ -28,6 +28,8 @@ const (
 // Server reads the WAL of the PostgreSQL server that was the copy's primary at the call of Open.
 type Server struct {
 	config *pgconn.Config
+	// connection, unless it is nil, serves every read.
+	connection *pgconn.PgConn
 	// timelines lists the history of the server, oldest first. The last one is current.
 	timelines                                   []timeline
 	version, pageSize, segmentSize, databaseOID uint64
@@ -43,21 +45,55 @@ type timeline struct {
 
 // Open reads the history of the server. It needs only the REPLICATION attribute.
 func Open(ctx context.Context, database postgres.Database) (*Server, error) {
+	server, err := openConnected(ctx, database)
+	if err == nil {
+		server.disconnect()
+	}
+	return server, err
+}
+
+func (s *Server) disconnect() {
+	if s.connection != nil {
+		postgres.Close(s.connection)
+		s.connection = nil
+	}
+}
+
+// refreshEnd needs the connection of openConnected, or else opens one.
+func (s *Server) refreshEnd(ctx context.Context) (err error) {
+	if s.connection == nil {
+		if s.connection, err = s.connect(ctx); err != nil {
+			return err
+		}
+	}
+	s.timelines, err = readTimelines(ctx, s.connection)
+	return err
+}
+
+func (s *Server) connect(ctx context.Context) (*pgconn.PgConn, error) {
+	return pgconn.ConnectConfig(ctx, s.config)
+}
+
+// openConnected is Open for a Server that keeps its connection until disconnect.
+func openConnected(ctx context.Context, database postgres.Database) (_ *Server, err error) {
 	config, err := postgres.ParseConfig(database, component)
 	if err != nil {
 		return nil, err
 	}
-	config.RuntimeParams["replication"] = "database"
-	connection, err := pgconn.ConnectConfig(ctx, &config.Config)
-	if err != nil {
+	config.RuntimeParams["replication"], config.RuntimeParams["wal_sender_timeout"] = "database", "0"
+	server := &Server{config: &config.Config}
+	defer func() {
+		if err != nil {
+			server.disconnect()
+		}
+	}()
+	if err := server.refreshEnd(ctx); err != nil {
 		return nil, err
 	}
-	defer postgres.Close(connection)
-	results, err := connection.Exec(ctx, serverSQL).ReadAll()
+	results, err := server.connection.Exec(ctx, serverSQL).ReadAll()
 	if err != nil {
 		return nil, fmt.Errorf("read the WAL settings: %w", err)
 	}
-	server := &Server{config: &config.Config}
 	for index, setting := range []*uint64{
 		&server.version, &server.pageSize, &server.segmentSize, &server.databaseOID, &server.recentXID, &server.isUTF8,
 	} {
@@ -65,8 +101,7 @@ func Open(ctx context.Context, database postgres.Database) (*Server, error) {
 			return nil, fmt.Errorf("read the WAL settings: %w", err)
 		}
 	}
-	server.timelines, err = readTimelines(ctx, connection)
-	return server, err
+	return server, nil
 }
 
 func readTimelines(ctx context.Context, connection *pgconn.PgConn) ([]timeline, error) {
@@ -123,8 +158,8 @@ func (s *Server) GetSwitchLSN(timelineID int32) change.LSN {
 func (s *Server) FindOldestSegment(ctx context.Context, lowerBound change.LSN) (change.LSN, error) {
 	size := s.GetSegmentSize()
 	low, high := lowerBound/size, (s.GetEnd()-1)/size
-	for low < high {
-		middle := (low + high) / 2
+	// The server usually has the lower bound.
+	for middle := low; low < high; middle = (low + high) / 2 {
 		switch err := s.readBytes(ctx, middle*size, middle*size+1, func([]byte) error { return nil }); {
 		case err == nil:
 			high = middle
@@ -155,14 +190,21 @@ func (s *Server) readBytes(ctx context.Context, start, end change.LSN, handle fu
 
 // readTimeline reports no flush position, so the server never counts the connection as a synchronous standby.
 func (s *Server) readTimeline(ctx context.Context, id int32, start, end change.LSN, handle func([]byte) error) error {
-	connection, err := pgconn.ConnectConfig(ctx, s.config)
+	if s.connection != nil {
+		err := streamWAL(ctx, s.connection, id, start, end, handle)
+		if err == nil {
+			err = endStream(ctx, s.connection)
+		}
+		if err != nil {
+			s.disconnect()
+		}
+		return err
+	}
+	connection, err := s.connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer postgres.Close(connection)
-	if _, err := connection.Exec(ctx, "SET wal_sender_timeout = 0").ReadAll(); err != nil {
-		return err
-	}
 	return streamWAL(ctx, connection, id, start, end, handle)
 }
 
