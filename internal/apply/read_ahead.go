@@ -148,7 +148,9 @@ func (r *readAhead) sampleTables(request *readRequest) {
 		}
 		isActive := false
 		if r.acquireSlot(request, true) {
-			r.useSlot(func(conn *pgx.Conn) { isActive, _ = target.sampleReadPaths(r.ctx, conn, changes.netChanges, r.recordLatency) })
+			r.useSlot(func(conn *pgx.Conn) {
+				isActive, _ = target.sampleReadPaths(r.ctx, conn, changes.netChanges, r.recordLatency)
+			})
 		}
 		if state.sampleInterval = min(max(2*state.sampleInterval, minSampleInterval), maxSampleInterval); isActive {
 			state.sampleInterval = minSampleInterval
