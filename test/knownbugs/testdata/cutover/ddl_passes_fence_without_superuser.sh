@@ -11,7 +11,7 @@ initialize_nodes
 start_migration
 run_setup_sql "$TARGET_PORT" -c "ALTER ROLE billing PASSWORD 'secret'"
 accept_and_cut_over
-run_on_old_primary() { run_sql "$SOURCE_PORT" -U billing -c 'SET lagproof.epoch = 1' -c "$1" >>client.log 2>&1; }
+run_on_old_primary() { run_sql "$SOURCE_PORT" -U billing -c 'SET default_transaction_read_only = off' -c 'SET lagproof.epoch = 1' -c "$1" >>client.log 2>&1; }
 run_on_old_primary 'UPDATE invoice SET amount = 1'
 grep -q 'fence refused' client.log || abort_setup "the old primary did not refuse an update: $(<client.log)"
 acknowledged=()
