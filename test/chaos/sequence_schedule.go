@@ -15,8 +15,8 @@ import (
 
 const (
 	sequenceRoundCount = 3
-	// sequenceCount exceeds the number of sequences that a source narrows during the pause.
-	sequenceCount = 160
+	// sequenceCount makes a source lock its sequences, on several sessions.
+	sequenceCount = 1700
 	// maxSequenceValue bounds the absolute values that a run can take. A sequence beyond it has not been restored.
 	maxSequenceValue = 1_000_000
 	// sequenceDefinitionsSQL digests the definitions of the run's sequences.
