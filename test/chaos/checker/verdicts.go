@@ -116,8 +116,8 @@ func (c *shardChecker) isProved(point *checkpoint, claimedAt time.Time) bool {
 	})
 }
 
-// checkMatch requires that every copy had reached point, with the primary's rows, before claimedAt.
-func (c *shardChecker) checkMatch(claim string, point *checkpoint, claimedAt time.Time) {
+// checkMatch requires that every copy but those of skippedSites had reached point, with the primary's rows, before claimedAt.
+func (c *shardChecker) checkMatch(claim string, point *checkpoint, claimedAt time.Time, skippedSites ...string) {
 	if point == nil {
 		c.reportf(PromiseNoGuess, "%s, but no replica reached such a checkpoint", claim)
 		return
@@ -125,7 +125,7 @@ func (c *shardChecker) checkMatch(claim string, point *checkpoint, claimedAt tim
 	isEarlier := func(arrival history.Commit) bool { return arrival.At.Before(claimedAt) }
 	for _, site := range c.sites {
 		switch {
-		case point.hasProof(site, claimedAt):
+		case point.hasProof(site, claimedAt), slices.Contains(skippedSites, site):
 		case slices.ContainsFunc(point.arrivals[site], isEarlier):
 			c.reportf(PromiseVerdicts, "%s, but %s had other rows than the primary there", claim, site)
 		default:
@@ -146,6 +146,27 @@ func (c *shardChecker) checkFinalCheckpoints() {
 		epoch := c.getEpochAt(next.getStartTime())
 		claim := fmt.Sprintf("%s became primary after the last change of epoch %d at %s",
 			next.site, epoch, formatTime(next.getStartTime()))
-		c.checkMatch(claim, checkpointByIndex[c.log.terms[epoch-1].endIndex], next.getStartTime())
+		c.checkMatch(claim, checkpointByIndex[c.log.terms[epoch-1].endIndex], next.getStartTime(), c.listSkippedSites(epoch, next)...)
 	}
+}
+
+// listSkippedSites returns the third sites that were in their initial copy during the command of a rollback, which need not match.
+func (c *shardChecker) listSkippedSites(endedEpoch int64, next term) (sites []string) {
+	if endedEpoch < 2 || c.log.terms[endedEpoch-2].site != next.site {
+		return nil
+	}
+	var commandTime time.Time
+	for _, cutover := range c.record.Cutovers {
+		if cutover.StartedAt.Before(next.getStartTime()) {
+			commandTime = cutover.StartedAt
+		}
+	}
+	for _, disk := range c.disks {
+		if disk.Site != next.site && !commandTime.IsZero() && slices.ContainsFunc(disk.Commits, func(commit history.Commit) bool {
+			return commit.Row.State == history.StateCopying && commit.At.After(commandTime) && commit.At.Before(next.getStartTime())
+		}) {
+			sites = append(sites, disk.Site)
+		}
+	}
+	return sites
 }
