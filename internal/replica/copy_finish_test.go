@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -167,4 +168,25 @@ func TestAlteringALoadingTableBuildsNoDeferredIndex(t *testing.T) {
 	cluster.requireExactReplication()
 	cluster.requireEqualSchemas()
 	require.Zero(t, pgtest.QueryValue[int](t, target.DSN(), "SELECT count(*) FROM pg_index WHERE NOT indisvalid"))
+}
+
+func TestLoadWaitsForASlotThatNearsItsLimit(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, `CREATE TABLE parcel (id int PRIMARY KEY, padding text);
+		INSERT INTO parcel SELECT n, repeat('x', 1000) FROM generate_series(1, 140000) AS n`)
+	target := cluster.targets[0]
+	pgtest.Exec(t, target.DSN(), "ALTER SYSTEM SET max_slot_wal_keep_size = '96MB'")
+	pgtest.Exec(t, target.DSN(), "SELECT pg_reload_conf()")
+	cluster.setCopyRate(1_000_000)
+	cluster.startMigration()
+	target.waitForCopiedRows(t, 1)
+	pgtest.Exec(t, target.DSN(), "SELECT pg_create_logical_replication_slot('unread', 'pgoutput')")
+	cluster.setCopyRate(12_000_000)
+	waitUntilTrue(t, target.DSN(), "SELECT safe_wal_size < 48 << 20 FROM pg_replication_slots WHERE slot_name = 'unread'")
+	// At this rate, the remaining rows would exceed the limit within the time.
+	time.Sleep(8 * time.Second)
+	require.True(t, pgtest.QueryValue[bool](t, target.DSN(), "SELECT safe_wal_size > 0 FROM pg_replication_slots WHERE slot_name = 'unread'"))
+	pgtest.Exec(t, target.DSN(), "SELECT pg_drop_replication_slot('unread')")
+	cluster.setCopyRate(0)
+	cluster.requireExactReplication()
 }

@@ -165,7 +165,7 @@ func (r *round) handleEvents() error {
 			return err
 		}
 		r.readBack.pollFeed()
-		isSlotFull, err := r.slotGuard.mustPause(r.ctx, r.conn, r.finisher.IsBuilding())
+		isSlotFull, err := r.slotGuard.mustPause(r.ctx, r.conn, r.finisher.IsBlockingApplier())
 		if err != nil {
 			return err
 		}

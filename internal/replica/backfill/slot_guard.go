@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxSlotStall is how long the loaders wait for a slot that does not advance although no build holds it.
+	// maxSlotStall is how long the loaders wait for a slot that does not advance although no blocking build holds it.
 	maxSlotStall = 30 * time.Second
 
 	// slotUsageQuery returns the share of max_slot_wal_keep_size that the database's slots retain, and their restart point.
