@@ -58,12 +58,13 @@ func TestMigrationUnderLoadBetweenPlatforms(t *testing.T) {
 			})
 			require.Equal(t, 100, pgtest.QueryValue[int](t, cluster.GetDSN(0, "onprem"), "TABLE job_count_2"))
 
-			// Both failovers lose a slot, and the service sends no WAL that would describe the gap.
+			// The first failover loses the slot of the older version. The second is one of the service as the primary.
 			load := cluster.StartLoad(100)
-			for _, node := range []string{"onprem-0", "cloud-a-0"} {
-				cluster.InjectFault("failover", node)
-				load.WaitForCommits(50)
-			}
+			cluster.InjectFault("failover", "onprem-0")
+			load.WaitForCommits(50)
+			cluster.CutOver("cloud-a")
+			cluster.InjectFault("failover", "cloud-a-0")
+			load.WaitForCommits(50)
 			load.StopAndVerify()
 		})
 	}
