@@ -59,6 +59,8 @@ DECLARE
             SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = relation),
         'settings', '{"standard_conforming_strings": "on"}'::jsonb, 'objects', ARRAY[relation::text], 'resent_tables', ARRAY[relation::text]);
 BEGIN
+    -- A gateway's lease holds the publication for up to half a second.
+    SET LOCAL lock_timeout = '3s';
     IF lagproof.reconcile_table(relation) THEN
         INSERT INTO lagproof.ddl_history (token, payload) VALUES (token, payload);
         PERFORM lagproof.emit_marker(token::text, 'ddl', payload::text);
