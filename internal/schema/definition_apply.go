@@ -50,13 +50,14 @@ type missingDefinitions struct {
 	ReadTime time.Time `json:"read_time"`
 }
 
-// publishTableBlock sends a table's rows as the capture of a CREATE TABLE AS does. It takes the name as a literal.
+// publishTableBlock sends a table's rows as the capture of a CREATE TABLE AS does. A replica publishes the table that
+// the marker's statement locks. The block takes the name as a literal.
 const publishTableBlock = `
 DECLARE
     relation regclass := %s;
     token uuid := gen_random_uuid();
-    payload jsonb := jsonb_build_object('version', 2, 'token', token, 'tag', 'ALTER TABLE', 'statement', '', 'role', (
-            SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = relation),
+    payload jsonb := jsonb_build_object('version', 2, 'token', token, 'tag', 'ALTER TABLE',
+        'statement', format('LOCK TABLE ONLY %%s', relation), 'role', (SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = relation),
         'settings', '{"standard_conforming_strings": "on"}'::jsonb, 'objects', ARRAY[relation::text], 'resent_tables', ARRAY[relation::text]);
 BEGIN
     -- A gateway's lease holds the publication for up to half a second.
@@ -161,7 +162,7 @@ func (s *Service) applyDefinitions(
 		creator.createSelected(ctx, func(definition) bool { return true })
 		applied = creator.AppliedDefinitions
 	}
-	if err := reconcileNewTables(ctx, connection); err != nil {
+	if err := fenceNewTables(ctx, connection); err != nil {
 		return applied, err
 	}
 	for _, name := range requiredTables {
@@ -246,11 +247,12 @@ func (c *definitionCreator) runScript(ctx context.Context, script string) error 
 	})
 }
 
-// reconcileNewTables also shows the copy's hasher where in its WAL the schema changed.
-func reconcileNewTables(ctx context.Context, connection *pgx.Conn) error {
+// fenceNewTables leaves their publication to the log, so that every replica has a verdict for them from the same position.
+// It also shows the copy's hasher where in its WAL the schema changed.
+func fenceNewTables(ctx context.Context, connection *pgx.Conn) error {
 	_, err := connection.Exec(ctx, `
-		SELECT count(lagproof.reconcile_table(table_oid))
-		FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states() WHERE needs_publication OR NOT is_fenced)) AS table_oid;
+		SELECT count(lagproof.fence_table(table_oid))
+		FROM unnest(ARRAY(SELECT table_oid FROM lagproof.list_table_states() WHERE NOT is_fenced)) AS table_oid;
 		SELECT lagproof.reconcile_pins(pins_all => false), lagproof.stop_sequences(narrows_all => false),
 			lagproof.emit_marker(gen_random_uuid()::text, 'ddl', '')`)
 	return err

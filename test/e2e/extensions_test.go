@@ -78,7 +78,7 @@ func TestScheduledPartitionMaintenanceMovesWithThePrimary(t *testing.T) {
 				options.Arguments = append(options.Arguments, "--postgres-setting", setting)
 			}
 			if isExcluded {
-				options.Settings = []string{"schema.exclude=[cron.job, cron.job_run_details, partman.part_config, partman.part_config_sub, partman.custom_time_partitions]"}
+				options.Settings = []string{"schema.exclude=[extension:pg_cron, extension:pg_partman]"}
 			}
 			cluster := harness.StartVerified(t, options)
 			source, target := cluster.GetDSN(0, "onprem"), cluster.GetDSN(0, "cloud-a")
