@@ -160,7 +160,7 @@ func compareExtensionTables(source, target []extensionTable) (findings []preflig
 		findings = append(findings, preflight.Finding{
 			Severity: preflight.SeverityError, Object: "extension " + extension,
 			Problem: "has other tables here than on the source: " + strings.Join(slices.Sorted(slices.Values(problemsByExtension[extension])), "; "),
-			Remedy: "Use one version on both servers, or list those tables or SCHEMA.* in schema.exclude, " +
+			Remedy: "Use one version on both servers, or list extension:" + extension + " in schema.exclude, " +
 				"and configure the extension on the target as docs/extensions.md describes.",
 		})
 	}

@@ -47,7 +47,7 @@ const restorableIdentitiesSQL = `
         WHERE pubupdate OR pubdelete)`
 
 // EmergencySQL is a psql script that removes lagproof from one database without any node.
-var EmergencySQL = `-- Stop the nodes first. Run this with psql, as lagproof's role or a superuser.
+var EmergencySQL = dialect.Oldest.Adapt(`-- Stop the nodes first. Run this with psql, as lagproof's role or a superuser.
 \set ON_ERROR_STOP on
 SET lagproof.agent = on;
 SET lagproof.bypass_fence = on;
@@ -115,7 +115,7 @@ FROM lagproof.list_misplaced_objects() AS object \gexec
 SELECT format('DO %L', format('BEGIN RAISE %L, %L; END', 'the fence is removed, but schema lagproof stays, because it would drop %; '
     'redefine or drop each, and run this script again', string_agg(name, ', ' ORDER BY name))) FROM (
 ` + dependentObjectsSQL + `) AS dependent_object (name) HAVING count(*) > 0 \gexec
-` + dropSchemaSQL + "\\endif\n"
+` + dropSchemaSQL + "\\endif\n")
 
 // UninstallRequest is the request of UninstallEndpoint.
 type UninstallRequest struct {
