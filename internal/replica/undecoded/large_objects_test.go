@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -110,11 +109,18 @@ func TestProofCoversWritesThatTheTrackerCannotAttribute(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return strings.Contains(pair.primary.service.GetStatus().Collections[0].Scan.FullScanReason, "older than")
 	}, testTimeout, 10*time.Millisecond)
-	time.AfterFunc(50*time.Millisecond, func() {
-		_, err := writer.Exec(t.Context(), "COMMIT")
-		assert.NoError(t, err)
-	})
-	pair.requireProof()
+	for _, script := range []string{"COMMIT", "SELECT lo_put(10, 0, 'without an ID at the close'); COMMIT"} {
+		_, err := writer.Exec(t.Context(), "BEGIN")
+		require.NoError(t, err)
+		var ended errgroup.Group
+		ended.Go(func() error {
+			time.Sleep(50 * time.Millisecond)
+			_, err := writer.Exec(t.Context(), script)
+			return err
+		})
+		pair.requireProof()
+		require.NoError(t, ended.Wait())
+	}
 	require.Empty(t, pair.listReplacedObjects())
 
 	pgtest.Exec(t, pair.primary.DSN(), "DELETE FROM pg_largeobject WHERE loid = 199 AND pageno = 1")

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/topology"
 )
@@ -26,14 +28,14 @@ type sealedState struct {
 	sums    Sums
 }
 
-// otherWritersSQL returns the clients' transactions that can have written a large object. The fence waits for none of them.
+// otherWritersSQL returns the transactions that can have written a large object, or still can: a client's open transaction
+// may not notice that the close has revoked the functions. The fence waits for none of them.
 const otherWritersSQL = `
 	SELECT ARRAY(
-		SELECT virtualtransaction FROM pg_locks LEFT JOIN pg_stat_activity USING (pid)
-		WHERE (locktype = 'transactionid' AND granted AND datname = current_database()
-				OR relation = 'pg_largeobject'::regclass AND mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
-			AND coalesce(backend_type, 'client backend') <> 'autovacuum worker' AND NOT starts_with(coalesce(application_name, ''), 'lagproof ')
-		UNION SELECT gid FROM pg_prepared_xacts WHERE database = current_database())`
+		SELECT format('%s of backend %s', virtualtransaction, pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE granted AND datname = current_database() AND NOT starts_with(application_name, '` + postgres.ApplicationNamePrefix + `')
+			AND (locktype = 'virtualxid' AND backend_type = 'client backend' OR locktype = 'transactionid' AND backend_type <> 'autovacuum worker')
+		UNION SELECT quote_literal(gid) FROM pg_prepared_xacts WHERE database = current_database())`
 
 // Seal returns the state of a source whose fence has closed for attempt. Without large objects and unlogged tables it runs
 // one query.
@@ -95,11 +97,14 @@ func (s *Service) waitForObjectWriters(ctx context.Context) error {
 		if err := s.sharedPool.QueryRow(ctx, otherWritersSQL).Scan(&current); err != nil {
 			return fmt.Errorf("list the writers of large objects: %w", err)
 		}
-		if awaited = slices.DeleteFunc(current, func(name string) bool { return !isFirst && !slices.Contains(awaited, name) }); len(awaited) == 0 {
+		// A transaction that is prepared meanwhile gets another name, in quotes.
+		if awaited = slices.DeleteFunc(current, func(name string) bool {
+			return !isFirst && !slices.Contains(awaited, name) && !strings.HasSuffix(name, "'")
+		}); len(awaited) == 0 {
 			return nil
 		}
 		if err := host.Sleep(ctx, writerPollInterval); err != nil {
-			return fmt.Errorf("transaction %s of a direct client may have written a large object, and has not ended: %w", awaited[0], err)
+			return fmt.Errorf("transaction %s can write a large object, and has not ended: %w", awaited[0], err)
 		}
 	}
 }

@@ -143,8 +143,11 @@ func (s *Service) runRound(ctx context.Context, isCheck bool) error {
 		return nil
 	}
 	if err == nil {
-		isTarget := site == known.PrimarySite || known.IsPreparing(known.Cutover.Attempt) && site == known.Cutover.TargetSite
-		_, err = s.sharedPool.Exec(ctx, "SELECT lagproof.refresh_large_object_fence($1)", isTarget)
+		var targetAttempt uint64
+		if known.Cutover.TargetSite == site && known.Cutover.Phase != topology.CutoverAborted {
+			targetAttempt = known.Cutover.Attempt
+		}
+		_, err = s.sharedPool.Exec(ctx, "SELECT lagproof.refresh_large_object_fence($1)", targetAttempt)
 	}
 	isDue := func(c *collection) bool {
 		return !time.Now().Before(c.nextRefreshTime) || isCheck && c.getRefreshDuration() < checkTimeout/3

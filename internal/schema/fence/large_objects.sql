@@ -51,16 +51,24 @@ BEGIN
     END LOOP;
 END $$;
 
--- refresh_large_object_fence does that for a fence that no transition has changed, such as a new replica's. A target releases
--- the grants before the pause. It writes only a change, and skips a fence in transition.
-CREATE OR REPLACE FUNCTION lagproof.refresh_large_object_fence(is_target boolean)
+-- choose_large_object_mode returns the mode that the grants of fence follow. The target of target_attempt, which is 0 on any other
+-- copy, releases them before the pause. The caller's topology can be older than the fence.
+CREATE OR REPLACE FUNCTION lagproof.choose_large_object_mode(fence lagproof.fence, target_attempt bigint)
+RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT CASE WHEN fence.mode = 'replica' AND (fence.attempt < target_attempt OR fence.attempt = target_attempt AND fence.phase = 'ready')
+        THEN 'open' ELSE fence.mode END
+$$;
+
+-- refresh_large_object_fence calls fence_large_objects for a fence that no transition has changed, such as a new replica's. It
+-- writes only a change, and skips a fence in transition.
+CREATE OR REPLACE FUNCTION lagproof.refresh_large_object_fence(target_attempt bigint)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF (SELECT CASE WHEN mode = 'open' OR mode = 'replica' AND is_target THEN EXISTS (SELECT FROM lagproof.revoked_grant)
-        WHEN mode = 'replica' THEN EXISTS (SELECT FROM lagproof.list_large_object_grants())
+    IF (SELECT CASE lagproof.choose_large_object_mode(fence, target_attempt) WHEN 'open' THEN EXISTS (SELECT FROM lagproof.revoked_grant)
+        WHEN 'replica' THEN EXISTS (SELECT FROM lagproof.list_large_object_grants())
             AND NOT EXISTS (SELECT FROM lagproof.excluded_table WHERE qualified_name = 'pg_catalog.pg_largeobject') END FROM lagproof.fence) THEN
-        PERFORM lagproof.fence_large_objects(CASE WHEN mode = 'replica' AND is_target THEN 'open' ELSE mode END)
-        FROM (SELECT mode FROM lagproof.fence FOR UPDATE SKIP LOCKED) AS locked;
+        PERFORM lagproof.fence_large_objects(lagproof.choose_large_object_mode(fence, target_attempt))
+        FROM (SELECT fence FROM lagproof.fence FOR UPDATE SKIP LOCKED) AS locked;
     END IF;
 END $$;
 REVOKE ALL ON FUNCTION lagproof.release_large_objects, lagproof.fence_large_objects, lagproof.refresh_large_object_fence FROM PUBLIC;
