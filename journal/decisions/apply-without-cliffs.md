@@ -74,6 +74,19 @@ Since b89d86f a batch has 10,000 changes, and up to four times that if it writes
 seed 65, which gained 22%. Three alternating runs of that commit and 084bbd8 gave `CatchUp` 173 (169-174) against 161 (148-170),
 `pgbench` 268 (265-301) against 278 (185-286), and events 169 (164-174) against 163 (156-171). The separate hosts were not measured again.
 
+## From undecoded WAL, on five cores
+
+One run each at half the scale, with one replica. The source, the replica and all nodes shared five cores of a busy machine, and kept more than four busy in most runs, whereas a
+subscription needs two. So these are lower bounds, and **the goals of 2x and 4x are not shown**.
+
+| Workload | Ratio |
+|---|---|
+| `batches` | 0.65, and 1.2 after [the fix for the primary's restart points](slot-restart.md) |
+| Before that fix: `billing`, `rotation`, `indexes`, `documents`, seed 7001, `queues`, `json` | 0.88, 1.0, 1.1, 1.5, 1.8, 2.0, 2.2 |
+| After it: seeds 7002 to 7004 | 1.9, 1.7, 1.7 |
+
+Before the fix, a continuous scrub ran beside the drains. `batches`, `billing` and `indexes` then had seconds with half of the cores idle. The seeds after it had none.
+
 ## What remains
 
 | Miss | Observation | Limit |

@@ -72,7 +72,9 @@ The first version, which wrote each chunk as a statement of its own, gave 0.69 f
 
 ## What stands in the way
 
-- A consecutive delete takes the source about 1.5 µs a row, and each of the two walsenders as long again.
+- A consecutive delete takes the source about 1.5 µs a row, and each of the two walsenders as long again. A later timeline of 1.5 million rows on five busy cores
+  had 1.55 s on the source and the verdict 5.3 s after the commit. The primary's walsender used a full core for 4.5 s, or 3 µs a row, and the replica kept up with it. The digests took the last 2 s.
+  That walsender alone gives 1.9 times the source's time. Half of its time is `send`, and a quarter the transmission of packets, so better pacing could not reach 0.8 either.
 - The transactions of a backlog are written one at a time. Starting a later one early is safe under the same monitor if no DDL lies between them, but on a busy table some short
   transaction in between always needs one of its rows. Keeping each chunk's position in the log would restore the source's concurrency.
 - After the commit, the store and each replica still decode every change once, for 0.2 and 0.45 µs a row.
