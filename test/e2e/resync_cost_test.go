@@ -30,7 +30,7 @@ func TestFailoverWithALateAgentReadsOnlyTheRowsOfTheGap(t *testing.T) {
 	}
 	pgtest.Exec(t, dsn, `DELETE FROM invoice WHERE id <= 3; UPDATE invoice SET content = repeat('y', 9000) WHERE id = 970;
 		INSERT INTO invoice VALUES (2000); INSERT INTO event VALUES (1, 'event-1.'), (2000, 'new');
-		CREATE TEMPORARY TABLE unrelated AS SELECT 1`)
+		TRUNCATE draft; INSERT INTO draft VALUES (2), (3); CREATE TEMPORARY TABLE unrelated AS SELECT 1`)
 	gapSegment := pgtest.QueryValue[string](t, dsn, switchSegmentSQL)
 	cluster.InjectFault("failover", "onprem-0", "--only", "database")
 	cluster.InjectFault("start", "onprem-0-standby")

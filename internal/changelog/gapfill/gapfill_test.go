@@ -126,12 +126,13 @@ func applyStrictly(t *testing.T, replica *pgx.Conn, row change.Change) {
 		}
 	}
 	tag, err := replica.Exec(t.Context(), fmt.Sprintf(map[change.Operation]string{
-		change.OperationInsert: "INSERT INTO %[1]s (%[2]s) VALUES (%[3]s)",
-		change.OperationUpdate: "UPDATE %[1]s SET (%[2]s) = (%[3]s) WHERE %[4]s",
-		change.OperationDelete: "DELETE FROM %[1]s WHERE ctid = (SELECT ctid FROM %[1]s WHERE %[4]s LIMIT 1)",
+		change.OperationTruncate: "TRUNCATE %[1]s",
+		change.OperationInsert:   "INSERT INTO %[1]s (%[2]s) VALUES (%[3]s)",
+		change.OperationUpdate:   "UPDATE %[1]s SET (%[2]s) = (%[3]s) WHERE %[4]s",
+		change.OperationDelete:   "DELETE FROM %[1]s WHERE ctid = (SELECT ctid FROM %[1]s WHERE %[4]s LIMIT 1)",
 	}[row.Operation], row.Relation.Name.SQL(), strings.Join(names, ", "), strings.Join(literals, ", "), strings.Join(conditions, " AND ")))
 	require.NoError(t, err)
-	require.EqualValues(t, 1, tag.RowsAffected(), conditions)
+	require.True(t, tag.RowsAffected() == 1 || row.Operation == change.OperationTruncate, conditions)
 }
 
 func TestFillHasTheNetEffectOfRandomTransactions(t *testing.T) {
@@ -169,7 +170,8 @@ func TestFillHasTheNetEffectOfRandomTransactions(t *testing.T) {
 			// The slot waits for this transaction while the scan follows the WAL.
 			execute(early, "BEGIN; INSERT INTO event VALUES (0, 'last')")
 			go func() {
-				_, _ = early.Exec(t.Context(), "SELECT pg_sleep(0.6); INSERT INTO event SELECT generate_series(3001, 3300); COMMIT")
+				_, _ = early.Exec(t.Context(), "SELECT pg_sleep(0.6); INSERT INTO event SELECT generate_series(3001, 3300); "+
+					"TRUNCATE area; INSERT INTO area VALUES (1, '[5,6)'), (2, '[6,7)'); DELETE FROM area WHERE id = 1; COMMIT")
 			}()
 			changes, err := g.readFill("INSERT INTO event VALUES (0, 'after the gap')")
 			require.NoError(t, err)
@@ -206,8 +208,9 @@ func TestFillIsRefusedWithoutProof(t *testing.T) {
 	g := beginGap(t, 15)
 	for _, step := range []struct{ gapSQL, laterSQL, expectedError string }{
 		{"INSERT INTO lagproof.marker VALUES ('a', 'ddl', '')", "", `marker of kind "ddl"`},
-		{"TRUNCATE event", "", "public.event has been altered, truncated or rewritten"},
-		{"ALTER TABLE event ADD number int", "", "public.event has been altered, truncated or rewritten"},
+		{"BEGIN; TRUNCATE event; ROLLBACK; CLUSTER item USING item_pkey", "", "public.item has been altered or rewritten"},
+		{"TRUNCATE item; INSERT INTO item VALUES (1); CLUSTER item", "", "rewritten after a TRUNCATE"},
+		{"ALTER TABLE event ADD number int", "", "public.event has been altered or rewritten"},
 		{"INSERT INTO event VALUES (1)", "ALTER TABLE event DROP note, ADD note text", "public.event was altered while"},
 		{"INSERT INTO event VALUES (2)", "TRUNCATE event", "public.event has 0 of 1 rows"},
 		{"DELETE FROM area; INSERT INTO area VALUES (NULL, '[2,3)')", "", `column "key" is compressed, or of a type`},

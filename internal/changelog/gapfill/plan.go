@@ -81,6 +81,8 @@ func retryConnectErrors(ctx context.Context, attempt func() error) error {
 // gapWrites has the net writes of a gap.
 type gapWrites struct {
 	byFileNode map[uint32]*walscan.NetWrites
+	// isTruncated is keyed by OID.
+	isTruncated map[uint32]bool
 	// markers and classes are those of lagproof.marker and pg_class.
 	markers, classes walscan.NetWrites
 }
@@ -104,7 +106,7 @@ func Plan(ctx context.Context, request Request) (*Fill, error) {
 
 func (f *Fill) plan(ctx context.Context) error {
 	connection, request := f.connection, f.request
-	// The exported snapshot may be read only after scanWAL, and equals this one in every table that the fill accepts.
+	// The exported snapshot may be read only after scanWAL.
 	current, err := catalog.LoadFingerprints(ctx, connection, request.Exclusions)
 	if err != nil {
 		return err
@@ -127,14 +129,14 @@ func (f *Fill) plan(ctx context.Context) error {
 
 // scanWAL sets f.Cursor, and returns once every transaction of the gap is visible.
 func (f *Fill) scanWAL(ctx context.Context, connection *pgx.Conn, tables []catalog.Fingerprint) (*gapWrites, error) {
-	writes := &gapWrites{markers: walscan.NetWrites{KeepsInsertedRows: true}}
-	var markerFileNode, classFileNode uint32
-	err := connection.QueryRow(ctx, "SELECT pg_relation_filenode('lagproof.marker'), pg_relation_filenode('pg_class')").
-		Scan(&markerFileNode, &classFileNode)
+	writes := &gapWrites{isTruncated: map[uint32]bool{}, markers: walscan.NetWrites{KeepsInsertedRows: true}}
+	const fileNodesSQL = "SELECT ARRAY[pg_relation_filenode('lagproof.marker'), pg_relation_filenode('pg_class')]"
+	var fileNodes [2]uint32
+	err := connection.QueryRow(ctx, fileNodesSQL).Scan(&fileNodes)
 	if err != nil {
 		return nil, err
 	}
-	writes.byFileNode = map[uint32]*walscan.NetWrites{markerFileNode: &writes.markers, classFileNode: &writes.classes}
+	writes.byFileNode = map[uint32]*walscan.NetWrites{fileNodes[0]: &writes.markers, fileNodes[1]: &writes.classes}
 	for _, table := range tables {
 		writes.byFileNode[table.FileNode] = &walscan.NetWrites{}
 	}
@@ -143,6 +145,7 @@ func (f *Fill) scanWAL(ctx context.Context, connection *pgx.Conn, tables []catal
 	var invisibleXIDs []change.XID
 	err = walscan.NetScan{
 		Database: f.request.Database, WALStart: f.request.WALStart, Start: base.CommitLSN + 1, MinEnd: slot.MinStartLSN, Files: writes.byFileNode,
+		IsTruncated: writes.isTruncated,
 		PollEnd: func() (end change.LSN, err error) {
 			select {
 			case <-slot.Done:
@@ -166,7 +169,11 @@ func (f *Fill) scanWAL(ctx context.Context, connection *pgx.Conn, tables []catal
 		return nil, err
 	} else if !hasBase {
 		return nil, fmt.Errorf("the server's WAL lacks the last logged transaction, %d at %s", base.XID, base.CommitLSN)
-	} else if writes.markers.IsNewFile || writes.classes.IsNewFile {
+	}
+	var laterFileNodes [2]uint32
+	if err := connection.QueryRow(ctx, fileNodesSQL).Scan(&laterFileNodes); err != nil {
+		return nil, err
+	} else if writes.markers.IsNewFile || writes.classes.IsNewFile || laterFileNodes != fileNodes {
 		return nil, errors.New("the gap has rewritten lagproof.marker or pg_class")
 	}
 	f.Cursor.CommitLSN = slot.StartLSN
@@ -187,8 +194,10 @@ func (f *Fill) planTables(ctx context.Context, transaction pgx.Tx, writes *gapWr
 	for _, fingerprint := range fingerprints {
 		switch net := writes.byFileNode[fingerprint.FileNode]; {
 		case !fingerprint.IsPublished:
+		case net != nil && net.IsNewFile && writes.isTruncated[fingerprint.OID]:
+			writtenByOID[fingerprint.OID] = fingerprint
 		case net == nil || net.IsNewFile || slices.Contains(alteredOIDs, fingerprint.OID):
-			return fmt.Errorf("table %s has been altered, truncated or rewritten since the gap began", fingerprint.Name)
+			return fmt.Errorf("table %s has been altered or rewritten since the gap began", fingerprint.Name)
 		case len(net.Versions) > 0 || net.Removed.RemovedCount > 0:
 			writtenByOID[fingerprint.OID] = fingerprint
 		}

@@ -51,6 +51,9 @@ func (f *Fill) ReadFragments(ctx context.Context, start segment.Point, handle fu
 		XID: change.NewXID(0), CommitLSN: f.Cursor.CommitLSN, CommitTime: time.UnixMicro(f.Cursor.CommitMicroseconds),
 		Changes: []change.Change{{Operation: change.OperationMarker, Marker: marker}},
 	}}
+	if err := f.addTruncations(ctx, output); err != nil {
+		return err
+	}
 	var deletes, writes []batch
 	removals := changeBuffer{output: output}
 	for _, plan := range f.tables {
@@ -77,6 +80,20 @@ func (f *Fill) ReadFragments(ctx context.Context, start segment.Point, handle fu
 	}
 	output.last.HasMore, output.last.EndLSN = false, f.Cursor.CommitLSN
 	return handle(output.last)
+}
+
+// addTruncations keeps them consecutive, because tables with foreign keys between them can only be truncated together.
+func (f *Fill) addTruncations(ctx context.Context, output *fragmentWriter) error {
+	buffer := changeBuffer{output: output}
+	for _, plan := range f.tables {
+		if plan.isTruncated {
+			if err := plan.checkTruncation(ctx, f.connection, f.request.Slot.SnapshotName); err != nil {
+				return err
+			}
+			buffer.changes = append(buffer.changes, change.Change{Operation: change.OperationTruncate, Relation: plan.relation})
+		}
+	}
+	return buffer.flush()
 }
 
 func (p *tablePlan) appendBatches(batches []batch, operation change.Operation, locations []walscan.RowLocation) []batch {

@@ -2,6 +2,7 @@ package gapfill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
+	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/pg/walscan"
 )
 
@@ -18,6 +20,8 @@ type tablePlan struct {
 	table       *catalog.Table
 	fingerprint catalog.Fingerprint
 	relation    *change.Relation
+	// isTruncated is true if inserted has every row of the table.
+	isTruncated bool
 	// removedRows are the old tuples of deletes.
 	removedRows       []change.Tuple
 	inserted, updated []walscan.RowLocation
@@ -28,7 +32,7 @@ type tablePlan struct {
 func planTable(
 	ctx context.Context, querier postgres.Querier, table *catalog.Table, fingerprint catalog.Fingerprint, writes *walscan.NetWrites,
 ) (*tablePlan, error) {
-	plan := &tablePlan{table: table, fingerprint: fingerprint}
+	plan := &tablePlan{table: table, fingerprint: fingerprint, isTruncated: writes.IsNewFile}
 	if err := plan.loadRelation(ctx, querier); err != nil {
 		return nil, err
 	}
@@ -76,5 +80,20 @@ func (p *tablePlan) expandKey(key []change.Value) change.Tuple {
 }
 
 func (p *tablePlan) countChanges() int {
-	return len(p.removedRows) + len(p.inserted) + len(p.updated) + 2*len(p.replaced)
+	count := len(p.removedRows) + len(p.inserted) + len(p.updated) + 2*len(p.replaced)
+	if p.isTruncated {
+		count++
+	}
+	return count
+}
+
+// checkTruncation fails if a rewrite after the TRUNCATE has stored rows without the usual records.
+func (p *tablePlan) checkTruncation(ctx context.Context, connection *pgx.Conn, snapshotName string) error {
+	return snapshot.ReadExported(ctx, connection, p.table, snapshotName, func(reader *snapshot.Reader) error {
+		rowCount, err := reader.CountTuples(ctx, snapshot.WholeTable)
+		if err == nil && (rowCount != int64(len(p.inserted)) || p.countChanges() != len(p.inserted)+1) {
+			return errors.New("it was rewritten after a TRUNCATE in the gap")
+		}
+		return err
+	})
 }

@@ -44,8 +44,10 @@ type NetScan struct {
 	WALStart, Start, MinEnd change.LSN
 	// PollEnd returns the end, or 0 if that has not become known within a short time.
 	PollEnd func() (change.LSN, error)
-	// Files is keyed by file node.
+	// Files is keyed by file node. The scan adds those that are created.
 	Files map[uint32]*NetWrites
+	// IsTruncated receives the OID of each table that the gap truncated.
+	IsTruncated map[uint32]bool
 	// Visit is that of ScanGap.
 	Visit func(Commit)
 }
@@ -64,7 +66,7 @@ func (n NetScan) Run(ctx context.Context) error {
 	}
 	defer server.disconnect()
 	for _, file := range n.Files {
-		file.Versions, file.Removed.HasOtherEncoding = map[RowLocation]VersionKind{}, server.isUTF8 == 0
+		file.initialize(server)
 	}
 	collector, end := newCommitCollector(server, n.Start, nil), n.MinEnd
 	var held []heldCommit
@@ -108,7 +110,31 @@ func (n NetScan) mergeTransaction(writes []openWrite) {
 	// The writes of subtransactions follow those of their parent.
 	slices.SortFunc(writes, func(first, second openWrite) int { return cmp.Compare(first.lsn, second.lsn) })
 	for index := range writes {
-		n.Files[writes[index].fileNode].mergeWrite(&writes[index])
+		if write := &writes[index]; write.truncatedOID != 0 {
+			n.IsTruncated[write.truncatedOID] = true
+		} else {
+			n.Files[write.fileNode].mergeWrite(write)
+		}
+	}
+}
+
+func (n *NetWrites) initialize(server *Server) {
+	n.Versions, n.Removed.HasOtherEncoding = map[RowLocation]VersionKind{}, server.isUTF8 == 0
+}
+
+func (c *commitCollector) addNewFile(creation record, fileNode uint32) {
+	if c.netWrites != nil && c.netWrites[fileNode] == nil {
+		c.netWrites[fileNode] = &NetWrites{}
+		c.netWrites[fileNode].initialize(c.server)
+	}
+	c.addWrite(creation, openWrite{fileNode: fileNode, isNewFile: true})
+}
+
+func (c *commitCollector) addTruncation(truncation record, data *decoder) {
+	databaseOID, tableCount := data.readUint32(), data.readUint32()
+	data.readUint32() // flags and padding
+	for ; tableCount > 0 && uint64(databaseOID) == c.server.databaseOID && !data.isTruncated; tableCount-- {
+		c.addWrite(truncation, openWrite{truncatedOID: data.readUint32()})
 	}
 }
 

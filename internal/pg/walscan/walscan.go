@@ -39,6 +39,7 @@ const (
 	heapInsert       = 0x00
 	heapDelete       = 0x10
 	heapUpdate       = 0x20
+	heapTruncate     = 0x30
 	heapHOTUpdate    = 0x40
 	heapMultiInsert  = 0x50
 	heapIsNewPage    = 0x80
@@ -83,6 +84,8 @@ type openWrite struct {
 	// location is 0 if the change stores no row version, and oldLocation if it replaces none.
 	location, oldLocation RowLocation
 	lsn                   change.LSN
+	// truncatedOID, unless it is 0, is a table that a TRUNCATE emptied. Such a write has no file.
+	truncatedOID uint32
 	// tuple is the old key of a removal, or the row of an insert into a file that NetWrites.KeepsInsertedRows.
 	tuple []byte
 }
@@ -154,8 +157,10 @@ func (c *commitCollector) addRecord(added record) error {
 	case added.manager == managerStorage && operation == storageCreate:
 		data.readUint32() // tablespace
 		if databaseOID, fileNode := data.readUint32(), data.readUint32(); uint64(databaseOID) == c.server.databaseOID {
-			c.addWrite(added, openWrite{fileNode: fileNode, isNewFile: true})
+			c.addNewFile(added, fileNode)
 		}
+	case added.manager == managerHeap && operation == heapTruncate && c.netWrites != nil:
+		c.addTruncation(added, data)
 	case uint64(added.databaseOID) != c.server.databaseOID:
 	case added.manager == managerHeap && operation == heapInsert:
 		c.addInsert(added, data.readUint16())
@@ -207,7 +212,7 @@ func (c *commitCollector) cancelInsert(xid uint32, deletion openWrite) (isFound 
 }
 
 func (c *commitCollector) addWrite(source record, write openWrite) {
-	if c.netWrites != nil && c.netWrites[write.fileNode] == nil {
+	if c.netWrites != nil && c.netWrites[write.fileNode] == nil && write.truncatedOID == 0 {
 		return
 	}
 	xid := source.xid
