@@ -62,3 +62,25 @@ later tuples are gone. That needs a write of the row, so the rebuild is skipped 
 check does not see a write that preceded a rebuild of the donor's digest index.
 
 We found no cheaper remedy for lost tuples. Only a scan of each whole index finds the entries of one page, and SQL cannot place tuples in that page for a vacuum to remove.
+
+## One read for all replicas
+
+Three replicas miss 1.2 million inserts (`resync_under_updates.sh`). Processor time of all agents and servers, on four shared processors whose speed varied by half,
+so only the ratio to the initial copy of the same run counts. One run each unless a range is given.
+
+| Step | CPU-s without updates | Ratio to the copy | With 20,000 updates/s: CPU-s | Time, as a multiple of the copy's |
+|---|---|---|---|---|
+| Before | 87 | 2.9 | 168 | 4.6 |
+| Batches in key order, and fewer allocations | 98 | 2.4 | Not run | |
+| One pass lists, reads and proves for all | 74 | 1.6 | 146; 172 in a run that probably did not share | 3.3; 4.0 |
+| No lookup of a key that the replica lacks | 56 and 67 | 1.2 and 1.5 | 127 | 2.6 |
+
+Without updates the last step took 1.1 and 1.4 times the copy's time. The copy runs without load, and the load alone takes an estimated 70 CPU-s in the last column.
+
+A cache of rows between independent passes was not built. It would have saved only the lookups, a tenth of the total.
+
+One run never ended, because one replica's count stayed at 1.2 million. Its logs were not kept. The likely cause is that localizations which began before the first report of ranges
+had listed 20,000 updated keys, which switched the table to keys for good. That switch now also needs half of the estimated keys.
+
+**A repair of wrong rows on one replica still misses the goal,** at about 2.5 times the processor time of copying them. In SQL alone a row costs 9.1 µs to delete into the quarantine and
+2.8 µs to insert. Saving it and updating it in place cost 6.4 and 3.5 to 4.5 µs, which is no gain worth a second write path.

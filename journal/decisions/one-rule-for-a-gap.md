@@ -79,3 +79,5 @@ The one-log test on separate hosts, at 7afa18f6, dropped the slot while a batch 
 The steps run one after another, each over every row of the gap, and repair reads each row again for each replica. Tuning one of them cannot reach the goal, and we
 changed none without a second run. The WAL already names the gap's rows. Reading them once and logging them as one transaction would replace the last three steps by
 ordinary apply and hashing, with no withdrawal of the replicas' positions. It needs a snapshot that is exactly the start of the new slot, and a generation that continues the last.
+
+That was built next; see [gap-fill](gap-fill.md).

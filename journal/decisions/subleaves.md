@@ -40,3 +40,6 @@ whole leaves, but 15,000 keys already touch 97% of 4,096. It now skips a split o
 
 **Cost.** `BenchmarkUpdate` with 20 million rows and random keys gave 6.3 and 7.6 CPU-µs a change before, and 7.7 and 8.3 after, on a busy machine. In a profile,
 encoding the leaves took 3% and Pebble's compactions, which also cover the history, 6.5%. Smaller tables pay nothing.
+
+With 200 million rows and an index of 5.9 GiB on disk, which the page cache could hold, one run on four shared processors named 15,000 keys in 2.6 s without a base and 0.5 s with one.
+It reported 1 million as ranges in 0.2 s, with an estimate of 1,265,000.
