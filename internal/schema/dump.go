@@ -33,10 +33,11 @@ type dump struct {
 	// Snapshot is the text of pg_current_snapshot().
 	Snapshot string `json:"Snapshot"`
 	// History holds the captured statements whose effect Script includes.
-	History        [][]byte           `json:"History"`
-	PopulatedViews []change.TableName `json:"PopulatedViews"`
-	Access         access             `json:"Access"`
-	Exclusions     []string           `json:"exclusions,omitempty"`
+	History         [][]byte           `json:"History"`
+	PopulatedViews  []change.TableName `json:"PopulatedViews"`
+	Access          access             `json:"Access"`
+	ExtensionTables []extensionTable   `json:"ExtensionTables"`
+	Exclusions      []string           `json:"exclusions,omitempty"`
 }
 
 var errSchemaChanged = rpc.Errorf(rpc.CodeUnavailable, "the schema changed while pg_dump ran")
@@ -131,6 +132,9 @@ func (s *Service) dumpCurrentSnapshot(
 		return result, err
 	}
 	if result.PopulatedViews, err = catalog.LoadPopulatedMaterializedViews(ctx, connection); err != nil {
+		return result, err
+	}
+	if result.ExtensionTables, err = listExtensionTables(ctx, connection); err != nil {
 		return result, err
 	}
 	if result.Access, err = loadAccess(ctx, connection); err != nil {

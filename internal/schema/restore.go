@@ -86,6 +86,9 @@ func restoreDump(ctx context.Context, environment *host.Environment, transaction
 	if err := postgres.PrepareSession(ctx, transaction.Conn().PgConn()); err != nil {
 		return err
 	}
+	if err := excludeOwnExtensionTables(ctx, transaction, getSelection(environment.Config.Schema), source); err != nil {
+		return err
+	}
 	if _, err := transaction.Exec(ctx, completeRestoreSQL); err != nil {
 		return fmt.Errorf("prepare the restored tables: %w", err)
 	}

@@ -25,10 +25,10 @@ func writeExtensions(t *testing.T, files fstest.MapFS) string {
 	return "$system:" + directory
 }
 
-// The target's version differs as pg_cron 1.6 and pg_partman 5 do from their predecessors: in the schema that it requires, in
-// its tables and their columns, and in a function that the application's schema calls.
-func TestCheckFindsWhatAnotherExtensionVersionCannotHold(t *testing.T) {
-	t.Parallel()
+// newSchedulerOptions gives the targets a version of an extension that differs as pg_cron 1.6 and pg_partman 5 do from their
+// predecessors: in the schema that it requires, in its tables and their columns, and in its functions.
+func newSchedulerOptions(t *testing.T) harness.Options {
+	t.Helper()
 	sourcePath := writeExtensions(t, fstest.MapFS{
 		"scheduler.control": {Data: []byte("default_version = '1'")},
 		"scheduler--1.sql": {Data: []byte(`CREATE SCHEMA jobs; CREATE TABLE jobs.job (id int PRIMARY KEY, label name);
@@ -39,15 +39,31 @@ func TestCheckFindsWhatAnotherExtensionVersionCannotHold(t *testing.T) {
 		"scheduler--2.sql": {Data: []byte(`CREATE SCHEMA jobs; CREATE TABLE jobs.job (id int PRIMARY KEY, label text);
 			CREATE TABLE jobs.added (id int);`)},
 	})
-	options := harness.Options{
-		InitSQL: `CREATE EXTENSION scheduler; INSERT INTO jobs.job VALUES (1, 'nightly'); CREATE VIEW load AS SELECT jobs.count_jobs();
+	return harness.Options{
+		InitSQL: `CREATE EXTENSION scheduler; INSERT INTO jobs.job VALUES (1, 'nightly');
 			CREATE TABLE purchase (id int PRIMARY KEY);`,
 		Arguments: []string{
 			"--postgres-bin", pgtest.GetBinDirectory(t, 18), "--postgres-setting", "extension_control_path=" + targetPath,
 			"--postgres-setting", "onprem:extension_control_path=" + sourcePath,
 		},
 	}
-	cluster := harness.Start(t, options)
+}
+
+func TestExcludedExtensionOfAnotherVersionNeedsOneAcceptance(t *testing.T) {
+	t.Parallel()
+	options := newSchedulerOptions(t)
+	options.Settings = []string{"schema.exclude=[extension:scheduler]"}
+	cluster := harness.StartVerified(t, options)
+	acceptWhenNamed(t, cluster, "schema:extension_scheduler")
+	cluster.CutOver("cloud-a")
+	pgtest.Exec(t, cluster.GetGatewayDSN(0), "INSERT INTO jobs.job VALUES (1, 'nightly'); INSERT INTO purchase VALUES (1)")
+	cluster.RequireMatch()
+}
+
+func TestCheckFindsWhatAnotherExtensionVersionCannotHold(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, newSchedulerOptions(t))
+	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "CREATE VIEW load AS SELECT jobs.count_jobs()")
 	require.Contains(t, cluster.Run("start").RequireExit(t, harness.ExitRefused).Stderr, "function jobs.count_jobs() does not exist")
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "DROP VIEW load")
 	require.Contains(t, cluster.Run("check").RequireExit(t, harness.ExitRefused).Stdout, "extension scheduler has other tables here than on the "+
