@@ -49,3 +49,4 @@ Mean goroutines of the 16 sources' transfer: 48 waited for pacing, 26 for the da
 - A narrow row costs the source's agent 6 to 10 µs, and all of that is paced.
 
 The next question needs only two such shards: how much of the copy's time is pacing?
+After the fixes, four shards must show whether the copy, the drain, the cutover and a failover gained, on enough hosts to include a slow one.
