@@ -19,9 +19,11 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [catalog-fingerprint](decisions/catalog-fingerprint.md) | Checking the catalog at each checkpoint | |
 | [certificate-revocation](decisions/certificate-revocation.md) | Revoking a reissued certificate | |
 | [configuration-errors](decisions/configuration-errors.md) | Line numbers in configuration errors | |
+| [consumer-slots](decisions/consumer-slots.md) | Moving other consumers' slots | |
 | [coordinator](decisions/coordinator.md) | Coordinator: embedded etcd behind the node RPC | |
 | [copy-across-ddl-and-lost-snapshots](decisions/copy-across-ddl-and-lost-snapshots.md) | The initial copy across DDL and lost snapshots | |
 | [copy-identity](decisions/copy-identity.md) | Checking a database's identity on every connection | |
+| [copy-on-saturated-hosts](decisions/copy-on-saturated-hosts.md) | The initial copy on saturated hosts | |
 | [copy-relay](decisions/copy-relay.md) | Sending bulk data out of the source site once | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
 | [copy-time-estimate](decisions/copy-time-estimate.md) | The time left of a copy | |
 | [cutover-backlog](decisions/cutover-backlog.md) | The backlog of a cutover | |
@@ -35,6 +37,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [epoch-fence](decisions/epoch-fence.md) | Epoch fence | Partly replaced by [fence-shortcut](decisions/fence-shortcut.md) |
 | [fence-shortcut](decisions/fence-shortcut.md) | The fence's shortcut | |
 | [framework-migrations](decisions/framework-migrations.md) | Schema migrations as frameworks send them | |
+| [gap-fill](decisions/gap-fill.md) | Logging the rows of a gap | |
 | [gateway-cancel](decisions/gateway-cancel.md) | Cancel requests for statements that the gateway delayed | |
 | [gateway-commit-proof](decisions/gateway-commit-proof.md) | How the gateway proves a commit | |
 | [gateway-pool-modes](decisions/gateway-pool-modes.md) | One server connection for each client | |
@@ -63,10 +66,13 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [no-ddl-without-a-slot](decisions/no-ddl-without-a-slot.md) | No DDL commits without a valid slot | |
 | [node-rpc](decisions/node-rpc.md) | Calls between nodes | |
 | [one-protocol-version](decisions/one-protocol-version.md) | One protocol version on all nodes | |
-| [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) | One rule for a gap | |
+| [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) | One rule for a gap | Partly replaced by [gap-fill](decisions/gap-fill.md) |
 | [pacing-and-queues](decisions/pacing-and-queues.md) | Pacing an application whose requests queue | |
+| [pending-fences](decisions/pending-fences.md) | Starting beside long transactions | |
 | [read-ahead](decisions/read-ahead.md) | Reading pages ahead of the applier | |
 | [relay-on-every-target](decisions/relay-on-every-target.md) | Every target relays | |
+| [replica-wal-volume](decisions/replica-wal-volume.md) | The WAL that a backlog writes on a replica | |
+| [sequences-in-the-pause](decisions/sequences-in-the-pause.md) | Thousands of sequences in the pause | |
 | [staged-hold](decisions/staged-hold.md) | Holding long and overlapping transactions first | |
 | [cutover-hooks](decisions/cutover-hooks.md) | Where a pooler's hooks run | |
 | [pacing-with-many-connections](decisions/pacing-with-many-connections.md) | Pacing and polling at 9,000 connections | |
@@ -98,13 +104,15 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [stage-accounting](decisions/stage-accounting.md) | Stage accounting | |
 | [standby-seed](decisions/standby-seed.md) | Adopting a physical standby | |
 | [statements-without-a-trigger](decisions/statements-without-a-trigger.md) | Large objects, role changes and EXPLAIN ANALYZE pass the fence | |
-| [stopping-sequences](decisions/stopping-sequences.md) | Stopping sequences on the old primary | |
+| [stopping-sequences](decisions/stopping-sequences.md) | Stopping sequences on the old primary | Partly replaced by [sequences-in-the-pause](decisions/sequences-in-the-pause.md) |
 | [storage-evidence-for-cutover](decisions/storage-evidence-for-cutover.md) | What a cutover needs to know about the target's storage | |
 | [streamed-subtransactions](decisions/streamed-subtransactions.md) | Aborted subtransactions in streamed transactions | |
 | [subleaves](decisions/subleaves.md) | Leaves that follow a table's size | |
 | [table-locks](decisions/table-locks.md) | Locking a saturated table | |
+| [table-selection](decisions/table-selection.md) | Changing the selection during a migration | |
 | [user-code-check-under-locks](decisions/user-code-check-under-locks.md) | Repair checks for user code under locks | |
 | [user-code](decisions/user-code.md) | Running a table's functions | |
+| [validate-constraint](decisions/validate-constraint.md) | VALIDATE CONSTRAINT on a replica | |
 
 ## Measurements
 
@@ -118,6 +126,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [chaos-test](measurements/chaos-test.md) | The chaos test | |
 | [complete-benchmark-run](measurements/complete-benchmark-run.md) | Running every benchmark in one command | |
 | [cost-of-the-correctness-fixes](measurements/cost-of-the-correctness-fixes.md) | What the fixes after fe3df62 cost | |
+| [full-size-after-the-redesigns](measurements/full-size-after-the-redesigns.md) | The full-size test after the redesigns | |
 | [gateway-throughput](measurements/gateway-throughput.md) | Gateway throughput | |
 | [many-tables](measurements/many-tables.md) | Draining thousands of tables | |
 | [one-log-after-the-first-redesigns](measurements/one-log-after-the-first-redesigns.md) | The one-log test after the first redesigns | |
