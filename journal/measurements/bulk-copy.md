@@ -83,4 +83,4 @@ Seconds to a permitted cutover for 1.6 GB over 120 MB/s, on 32 cores. The limit 
 | e38800f5, with that fixed | 32.7, 32.2, and a timeout at 300 s | Its processors waited 450, 540 and 2,190 s for the host's. |
 | 63c854af, alternating with the previous row | 75.3, 32.3 and 27.4 | They waited 1,400, 530 and 310 s. |
 
-The last two rows show no gain. The timeout left no output, so it may be the host or a copy that never ended. Repeat both on a quiet host.
+The last two rows show no gain. The timeout left no output; [pacing is its likely cause](../decisions/copy-on-saturated-hosts.md).
