@@ -26,6 +26,9 @@ var oddWrites = []string{
 	"UPDATE odd_key SET stamp = clock_timestamp() WHERE random() < 0.02",
 	"UPDATE booking SET dock = -dock; UPDATE booking SET dock = 1 - dock % 100",
 	"UPDATE queue SET ordinal = 1 + ordinal % 50",
+	"TRUNCATE tally; INSERT INTO tally SELECT generate_series(1, (random() * 300)::integer)",
+	"TRUNCATE tally; INSERT INTO tally SELECT generate_series(1, 20); TRUNCATE tally; INSERT INTO tally SELECT generate_series(31, 60)",
+	"BEGIN; SAVEPOINT discarded; TRUNCATE tally; ROLLBACK TO discarded; DELETE FROM tally WHERE random() < 0.1; COMMIT",
 	"VACUUM odd_row, odd_key, booking, queue, counter, charge",
 }
 

@@ -29,3 +29,4 @@ INSERT INTO booking SELECT n, n, '[1,5)' FROM generate_series(1, 100) AS n;
 CREATE TABLE queue (ordinal integer PRIMARY KEY DEFERRABLE, name text);
 INSERT INTO queue SELECT n, n FROM generate_series(1, 50) AS n;
 CREATE TABLE counter (id integer PRIMARY KEY, total bigint);
+CREATE TABLE tally (id integer PRIMARY KEY);
