@@ -134,12 +134,12 @@ BEGIN
 END $function$;
 
 -- Returns the tables that DDL of the current transaction may have created or altered.
-CREATE OR REPLACE FUNCTION lagproof.list_altered_tables(locked_oids oid[] DEFAULT NULL)
+CREATE OR REPLACE FUNCTION lagproof.list_altered_tables(locked_oids oid[])
 RETURNS SETOF oid LANGUAGE plpgsql AS $function$
 BEGIN
     RETURN QUERY SELECT oid FROM pg_class
     WHERE relkind IN ('r', 'p') AND relpersistence = 'p' AND relnamespace <> 'lagproof'::regnamespace
-      AND oid = ANY (ARRAY(SELECT unnest(coalesce(locked_oids, lagproof.list_locked_relations()))));
+      AND oid = ANY (ARRAY(SELECT unnest(locked_oids)));
 END $function$;
 
 -- Reconciles the tables that a statement can have affected, and returns those that were not published before.

@@ -38,7 +38,7 @@ SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO, YMD' SET IntervalSty
 SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off AS $function$
     SELECT attrelid::regclass::text, attname, attmissingval::text, array_to_string(attmissingval, '')
     FROM pg_attribute
-    WHERE attrelid = ANY (ARRAY(SELECT lagproof.list_altered_tables())) AND atthasmissing AND NOT attisdropped
+    WHERE attrelid = ANY (ARRAY(SELECT lagproof.list_altered_tables(lagproof.list_locked_relations()))) AND atthasmissing AND NOT attisdropped
       AND lagproof.find_publication(attrelid) IS NOT NULL
 $function$;
 
@@ -49,7 +49,7 @@ RETURNS TABLE (table_name text, constraint_name name, definition text) LANGUAGE 
 SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres AS $function$
     SELECT conrelid::regclass::text, conname, pg_get_constraintdef(pg_constraint.oid)
     FROM pg_constraint JOIN pg_class ON pg_class.oid = conrelid
-    WHERE conrelid = ANY (ARRAY(SELECT lagproof.list_altered_tables())) AND contype = 'c' AND convalidated AND NOT relispartition
+    WHERE conrelid = ANY (ARRAY(SELECT lagproof.list_altered_tables(lagproof.list_locked_relations()))) AND contype = 'c' AND convalidated AND NOT relispartition
 $function$;
 
 -- Returns the value of each sequence that the current command altered, including those of identity columns.
