@@ -72,6 +72,8 @@ func (l *leader) restartLog(ctx context.Context, database databaseState, end seg
 		}
 		if err := group.Wait(); err != nil {
 			return err
+		} else if fill == nil {
+			slot.Close() // Its snapshot could delay a transaction for which capture.CreateSlot waits.
 		}
 	}
 	var next anchor
