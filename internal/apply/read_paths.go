@@ -187,10 +187,13 @@ func (t *table) sampleReadPaths(
 		state.paths.Store(&paths)
 	}
 	var updateCount, hotCount int64
-	var hasToastValues bool
+	// If an ANALYZE has found pages but hardly any rows, as during a first load, the planner takes any index for as good as
+	// the right one. A lookup then scans a whole index, which a sample would take for a wait for the disk.
+	var hasToastValues, appearsEmpty bool
 	if err := conn.QueryRow(ctx, `
-		SELECT pg_stat_get_tuples_updated(oid), pg_stat_get_tuples_hot_updated(oid), coalesce(pg_relation_size(reltoastrelid) > 0, false)
-		FROM pg_class WHERE oid = $1`, t.OID).Scan(&updateCount, &hotCount, &hasToastValues); err != nil {
+		SELECT pg_stat_get_tuples_updated(oid), pg_stat_get_tuples_hot_updated(oid), coalesce(pg_relation_size(reltoastrelid) > 0, false),
+			reltuples >= 0 AND reltuples < relpages
+		FROM pg_class WHERE oid = $1`, t.OID).Scan(&updateCount, &hotCount, &hasToastValues, &appearsEmpty); err != nil {
 		return false, err
 	}
 	if newCount := updateCount - state.updateCount; newCount >= minUpdateCount || newCount < 0 {
@@ -198,7 +201,7 @@ func (t *table) sampleReadPaths(
 		state.updateCount, state.hotCount = updateCount, hotCount
 	}
 	for _, path := range *state.paths.Load() {
-		if path.kind == pathUpdatedEntry && !state.updatesAddEntries || path.kind == pathStoredValues && !hasToastValues {
+		if appearsEmpty || path.kind == pathUpdatedEntry && !state.updatesAddEntries || path.kind == pathStoredValues && !hasToastValues {
 			path.remainingSampleCount.Store(0)
 		} else {
 			path.sample(ctx, conn.PgConn(), netChanges, recordLatency)

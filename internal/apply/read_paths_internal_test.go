@@ -84,3 +84,25 @@ func TestEachReadPathReadsOnlyItsOwnRelations(t *testing.T) {
 		})
 	}
 }
+
+func TestTableThatWasAnalyzedDuringItsFirstLoadIsNotReadAhead(t *testing.T) {
+	t.Parallel()
+	ctx, dsn := t.Context(), pgtest.Start(t, pgtest.WithSetting("autovacuum", "off")).DSN()
+	pgtest.Exec(t, dsn, "CREATE TABLE item (id int PRIMARY KEY)")
+	_, err := pgtest.Connect(t, dsn).Exec(ctx, "BEGIN; INSERT INTO item SELECT generate_series(1, 5000)")
+	require.NoError(t, err)
+	conn := pgtest.Connect(t, dsn)
+	require.NoError(t, control.Install(ctx, conn, control.StateCopying))
+	definition, err := catalog.LoadTable(ctx, conn, change.TableName{Schema: "public", Table: "item"})
+	require.NoError(t, err)
+	target := newTable(definition)
+	paths := target.listStoredRowPaths()
+	paths[0].remainingSampleCount.Store(maxQuietSampleCount)
+	target.readPaths.paths.Store(&paths)
+	for _, expected := range []bool{true, false} {
+		isActive, err := target.sampleReadPaths(ctx, conn, nil, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, isActive)
+		pgtest.Exec(t, dsn, "ANALYZE item")
+	}
+}

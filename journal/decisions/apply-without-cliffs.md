@@ -85,6 +85,9 @@ subscription needs two. So these are lower bounds, and **the goals of 2x and 4x 
 | Before that fix: `billing`, `rotation`, `indexes`, `documents`, seed 7001, `queues`, `json` | 0.88, 1.0, 1.1, 1.5, 1.8, 2.0, 2.2 |
 | After it: seeds 7002 to 7004 | 1.9, 1.7, 1.7 |
 
+On 32 idle cores with three replicas, at the full scale and with that fix (2824ec0a), seeds 7001, 7003, 7007, 7008 and 7009 gave 2.9, 2.5, 4.2, 2.1 and 2.7. So the worst of those meets its goal, and
+the median of 2.7 misses 4. Other seeds did not end within the run's time limit. One of them, 7005, spends 104 s in its set-up on five cores, and then gives 1.3.
+
 Before the fix, a continuous scrub ran beside the drains. `batches`, `billing` and `indexes` then had seconds with half of the cores idle. The seeds after it had none.
 
 ## What remains

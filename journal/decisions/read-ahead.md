@@ -63,6 +63,12 @@ With 460 MB of buffers one pair showed no difference. The count now follows the 
 busy cores gave 0.84 and 1.01 times the plain SQL of 128 connections at 1 ms, and 0.61 and 0.96 times the best on the machine's disk. The plain SQL itself varied from 26,000 to 45,000
 there, so **the goal of 0.8 is shown only at 1 ms**.
 
+## A table that appears empty
+
+In the set-up of generated seed 7005, up to 41 sessions each ran a lookup query for seconds, on data in memory, beside the first load of a table with a dozen indexes. An `ANALYZE` during such a
+load records pages without rows. In a reproduction the planner then scanned a whole index that has the column in second place, at 0.5 to 6 ms a lookup, which a sample takes for the disk. Such a table is no longer
+read ahead. The seed was not run again. Its drain itself was not affected.
+
 ## Limits
 
 GIN, GiST and hash pages, the page that takes a row which leaves its own, and the rows of a table without a key are not read ahead. An entry with many
