@@ -65,7 +65,7 @@ there, so **the goal of 0.8 is shown only at 1 ms**.
 
 ## A table that appears empty
 
-In the set-up of generated seed 7005, up to 41 sessions each ran a lookup query for seconds, on data in memory, beside the first load of a table with a dozen indexes. An `ANALYZE` during such a
+In the set-up of generated seed 7005, about two dozen sessions each ran a lookup query for seconds, on data in memory, beside the first load of a table with a dozen indexes. An `ANALYZE` during such a
 load records pages without rows. In a reproduction the planner then scanned a whole index that has the column in second place, at 0.5 to 6 ms a lookup, which a sample takes for the disk. Such a table is no longer
 read ahead. The seed was not run again. Its drain itself was not affected.
 
