@@ -21,6 +21,7 @@ import (
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/throttle"
 	"lagproof.dev/lagproof/internal/replica/undecoded"
+	"lagproof.dev/lagproof/internal/schema/consumer"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/topology"
@@ -169,7 +170,8 @@ func (p *Participant) warmSessions(ctx context.Context) error {
 		sessions = append(sessions, session)
 		_, positionError := control.ReadPosition(ctx, session)
 		_, versionError := catalog.ReadStateVersion(ctx, session)
-		if err := errors.Join(positionError, versionError, fence.WarmUp(ctx, session)); err != nil {
+		_, slotsError := consumer.Load(ctx, session, func(consumer.Slot) bool { return true })
+		if err := errors.Join(positionError, versionError, slotsError, fence.WarmUp(ctx, session)); err != nil {
 			return err
 		}
 	}

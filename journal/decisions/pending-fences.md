@@ -27,8 +27,8 @@ The vacuum blocks the publication too, so it is cancelled. It loses its list of 
 
 ## Result
 
-Eight long writers and 200 short transactions a second on one table, one run on three shared cores: `start` returned after 3 s, and the
-slowest short transaction took 0.02 s.
+Eight long writers and 200 short transactions a second on one table, three runs on three shared cores: `start` returned after 2 to 3 s, and the
+slowest short transaction took 0.02 to 0.03 s.
 
 ## Wrong guess
 
