@@ -118,6 +118,11 @@ func (s *server) consumeResetResponses() error {
 		switch frame.Type {
 		case wire.CommandComplete:
 			s.resetCommandCount.Add(-1)
+		case wire.ParameterStatus:
+			// PostgreSQL 13 reports a setting at once, and later versions before ReadyForQuery.
+			if owner := s.owner.Load(); owner != nil {
+				owner.runLocked(func() { s.recordParameter(frame.Body()) })
+			}
 		case wire.ErrorResponse:
 			return errResetFailed
 		}
