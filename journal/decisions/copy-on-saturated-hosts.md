@@ -40,6 +40,15 @@ eight processors and replicas of four. A cutover was permitted after 365 s with 
 The link needs about 65 s. The processors need more: a replica used about 650 s of them, which is 160 s on four, and the source has about
 3 idle cores for 2.7 cores of work at this rate. So **the limit of these hosts is about 160 s, and it is the replica's processors.**
 
+## Other checks
+
+| Check | Result |
+|---|---|
+| A limit of 96 MB for the slot, a `max_wal_size` of 48 MB and data checksums | The slot was still lost, before and after these changes, and the copy completed. It happened during a concurrent build, whose scan probably wrote page images for hint bits. Nothing pauses a statement that runs. |
+| Updates of documents during the copy, a scrub, a cutover and another scrub | No damage was reported. The earlier false report fits [the pass that read only keys](../bugs/second-pass-reads-only-keys.md), but was not reproduced. |
+| 600, 4,000 and 20,000 tables, before the connections were replaced | 22, 122 and 1,099 s. The last shared its processors with tests. A target's loaders took 1.5, 12.6 and 240 s of them, its builds 4, 22 and 155 s, and its restore 4, 22 and 145 s. It was not repeated. |
+| `digest_build_under_load.sh` | 4.1 times the idle build, against 2.8 at 92e1b288 and a goal of 5. It took 12 times as long while a test suite started on the same processors, and timed out beside another cluster. |
+
 ## Not built
 
 | Option | Why not |
