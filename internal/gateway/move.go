@@ -25,8 +25,10 @@ import (
 const (
 	// maxConcurrentMoves bounds the sessions of one shard that the gateway works on in the background.
 	maxConcurrentMoves = 64
-	// maxConcurrentReplays replaces it while writes are paused, when each session may need a wide-area round trip.
-	maxConcurrentReplays = 512
+	// The next two replace it in step 3. A read of a local source waits only for processors, and further ones would delay
+	// those of the released sessions. A read of a remote one takes a wide-area round trip.
+	maxLocalReplays  = 8
+	maxRemoteReplays = 256
 	// claimTimeout is how long background work waits for a session's open transaction.
 	claimTimeout = time.Second
 )

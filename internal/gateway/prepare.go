@@ -261,8 +261,12 @@ func (s *Service) handleMoveChannels(ctx context.Context, _ rpc.Empty) (rpc.Empt
 // handleReplayStates starts step 3 of the move. Step 4 repeats whatever fails here.
 func (s *Service) handleReplayStates(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
 	for _, served := range s.shards {
+		limit := maxRemoteReplays
+		if served.primary.route.Load().site == s.env.Node.Site {
+			limit = maxLocalReplays
+		}
 		if target := served.findPreparedRoute(); target != nil {
-			go served.primary.forEachSessionWithLimit(context.WithoutCancel(ctx), maxConcurrentReplays, //nolint:errcheck // See above.
+			go served.primary.forEachSessionWithLimit(context.WithoutCancel(ctx), limit, //nolint:errcheck // See above.
 				func(waitContext context.Context, client *session) error {
 					return client.prepareSuccessor(waitContext, target, false)
 				})

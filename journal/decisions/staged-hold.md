@@ -66,6 +66,9 @@ begin with the hold, where they competed with the close: that took up to 243 ms 
 with the waiting sessions first, and the release does not wait for them. The comparison of the channels moved from the hold to the match, which saves a
 remote gateway one round trip.
 
+With 2,000 sessions and every site on four overloaded cores, 512 reads at a time stopped all commits for 4 s after the release. With 8 the commits
+continued, but the longest transaction took 7 s either way, and 2.2 s with 1,000 sessions. The cause was not isolated; no statement took over 0.3 s in that smaller run.
+
 ## Round trips
 
 | Clients at | Hold | Match | Commit | Opening | First transaction | Sum |
