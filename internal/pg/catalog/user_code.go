@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -44,11 +45,7 @@ func FormatReaderEntry(table *Table) string {
 // LockUserCode is RefreshUserCode for a READ COMMITTED transaction, until whose end table then gains no user code. It fails if
 // another relation has taken the name of table.
 func LockUserCode(ctx context.Context, transaction pgx.Tx, table *Table) (*Table, error) {
-	// The shared lock stops later statements, and the exclusive one waits for the transactions of earlier ones.
-	_, err := transaction.Exec(ctx, fmt.Sprintf(`
-		LOCK TABLE ONLY %s IN ACCESS SHARE MODE; SELECT %s;
-		SAVEPOINT user_code; SELECT %s; ROLLBACK TO user_code; RELEASE user_code`,
-		table.Name.SQL(), FormatReaderLock("pg_advisory_xact_lock_shared", table), formatWriterWait(table)))
+	_, err := transaction.Exec(ctx, formatUserCodeLock(table))
 	var oid uint32
 	if err == nil {
 		err = transaction.QueryRow(ctx, "SELECT $1::text::regclass::oid", table.Name.SQL()).Scan(&oid)
@@ -59,6 +56,35 @@ func LockUserCode(ctx context.Context, transaction pgx.Tx, table *Table) (*Table
 		return nil, fmt.Errorf("another relation has replaced table %s", table.Name)
 	}
 	return RefreshUserCode(ctx, transaction, table)
+}
+
+// LockWithoutUserCode is LockUserCode for queries that cast no value, in two round trips. It fails if one of tables has user code.
+func LockWithoutUserCode(ctx context.Context, transaction pgx.Tx, tables []*Table) error {
+	var script strings.Builder
+	names := make([]string, len(tables))
+	for index, table := range tables {
+		script.WriteString(formatUserCodeLock(table))
+		names[index] = table.Name.SQL()
+	}
+	if _, err := transaction.Exec(ctx, script.String()); err != nil {
+		return fmt.Errorf("lock %d tables: %w", len(tables), err)
+	}
+	var isUsable bool
+	err := transaction.QueryRow(ctx, "SELECT $1::text[]::regclass[]::oid[] = $2 AND NOT EXISTS ("+formatUserFunctionsQuery("SELECT unnest($2::oid[])")+")",
+		names, getOIDs(tables)).Scan(&isUsable)
+	if err == nil && !isUsable {
+		err = errors.New("a table has been replaced or has user code")
+	}
+	return err
+}
+
+// formatUserCodeLock returns the statements of LockUserCode. The shared lock stops later statements, and the exclusive one waits
+// for the transactions of earlier ones.
+func formatUserCodeLock(table *Table) string {
+	return fmt.Sprintf(`
+		LOCK TABLE ONLY %s IN ACCESS SHARE MODE; SELECT %s;
+		SAVEPOINT user_code; SELECT %s; ROLLBACK TO user_code; RELEASE user_code;`,
+		table.Name.SQL(), FormatReaderLock("pg_advisory_xact_lock_shared", table), formatWriterWait(table))
 }
 
 // formatWriterWait returns a call that waits for the transactions which are giving table user code.

@@ -88,9 +88,13 @@ func (c *collection) refreshIndex(ctx context.Context, connection *pgx.Conn) err
 		c.refreshError = fmt.Errorf("%s: %w", describeCollection(c.name), c.refreshError)
 		return c.refreshError
 	}
-	c.durations = append(c.durations[max(len(c.durations)+1-durationSampleCount, 0):], time.Since(startTime))
-	c.refreshTime, c.nextRefreshTime = startTime, time.Now().Add(scanIdleRatio*c.getRefreshDuration())
+	c.recordRefresh(startTime, time.Since(startTime))
 	return nil
+}
+
+func (c *collection) recordRefresh(startTime time.Time, duration time.Duration) {
+	c.durations = append(c.durations[max(len(c.durations)+1-durationSampleCount, 0):], duration)
+	c.refreshTime, c.nextRefreshTime = startTime, time.Now().Add(scanIdleRatio*c.getRefreshDuration())
 }
 
 func describeCollection(name string) string {

@@ -211,7 +211,11 @@ func (s *Service) updateCollections(ctx context.Context, known topology.State) e
 		if c.table == nil {
 			continue
 		}
-		if c.prepareError = c.prepareTable(ctx, s.connection, entry.IsFenced); c.isOversized || isAcceptedAsEmpty(known, c.name) {
+		// Any other table is measured before its refresh.
+		if !entry.IsFenced || c.isOversized || c.prepareError != nil {
+			c.prepareError = c.prepareTable(ctx, s.connection, entry.IsFenced)
+		}
+		if c.isOversized || isAcceptedAsEmpty(known, c.name) {
 			// The index is useless, and can be large.
 			c.index.update(nil, true)
 			c.table.state.Store(nil)
@@ -248,18 +252,28 @@ func (s *Service) refreshCollections(ctx context.Context, known topology.State, 
 		return err
 	}
 	var failures []error
+	var due []*collection
 	for _, name := range slices.Sorted(maps.Keys(s.collections)) {
 		switch c := s.collections[name]; {
 		case c.prepareError != nil:
 			failures = append(failures, c.prepareError)
 		case c.isOversized, isAcceptedAsEmpty(known, name):
 		case c.refreshTime.IsZero() || c.refreshError != nil || isDue(c):
+			due = append(due, c)
 			s.isAnyExpected.Store(true)
-			if c.refreshTime.IsZero() {
-				s.publishState(known, nil) // The first refresh can take long.
-			}
-			failures = append(failures, c.refreshIndex(ctx, s.connection))
 		}
+	}
+	for _, c := range refreshUnchangedTables(ctx, s.connection, due) {
+		if c.table != nil {
+			if c.prepareError = c.prepareTable(ctx, s.connection, true); c.prepareError != nil || c.isOversized {
+				failures = append(failures, c.prepareError)
+				continue
+			}
+		}
+		if c.refreshTime.IsZero() {
+			s.publishState(known, nil) // The first refresh can take long.
+		}
+		failures = append(failures, c.refreshIndex(ctx, s.connection))
 	}
 	return cmp.Or(failures...)
 }

@@ -200,6 +200,11 @@ func (s Status) ListPauseConditions(maxPause time.Duration) (conditions []readin
 		problem := fmt.Sprintf("adds about %s to the pause, whose maximum is %s", getDuration(c).Round(10*time.Millisecond), maxPause)
 		condition := readiness.Condition{Kind: readiness.KindLargeObject, Remedy: remedy}
 		switch {
+		case !c.IsLargeObjects() && len(collections) > 1 && getDuration(c) < maxPause/20:
+			// No one of many small tables is the cause.
+			conditions = conditions[:0]
+			condition.Kind = KindUnloggedTable
+			condition.Message = fmt.Sprintf("small unlogged tables add about %s to the pause, whose maximum is %s", total.Round(10*time.Millisecond), maxPause)
 		case !c.IsLargeObjects():
 			condition = c.newTableCondition(problem)
 			condition.Remedy = remedy + ", " + condition.Remedy

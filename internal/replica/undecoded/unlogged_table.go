@@ -151,14 +151,19 @@ func (t *tableStore) refresh(ctx context.Context, connection *pgx.Conn) error {
 	})
 }
 
+func formatVersionsQuery(table *catalog.Table) string {
+	return "SELECT pg_catalog.string_agg(pg_catalog.byteacat(pg_catalog.tidsend(ctid), pg_catalog.xidsend(xmin)), '') FROM ONLY " + table.Name.SQL()
+}
+
 func listRowVersions(ctx context.Context, transaction pgx.Tx, table *catalog.Table) ([]storedRow, error) {
 	var versions []byte
-	err := transaction.QueryRow(ctx, tablesql.FormatOwnerQuery(table, `
-		SELECT pg_catalog.string_agg(pg_catalog.byteacat(pg_catalog.tidsend(ctid), pg_catalog.xidsend(xmin)), '')
-		FROM ONLY `+table.Name.SQL(), 0, "bytea")).Scan(&versions)
-	if err != nil {
+	if err := transaction.QueryRow(ctx, tablesql.FormatOwnerQuery(table, formatVersionsQuery(table), 0, "bytea")).Scan(&versions); err != nil {
 		return nil, fmt.Errorf("list the rows: %w", postgres.RedactError(err))
 	}
+	return decodeRowVersions(versions), nil
+}
+
+func decodeRowVersions(versions []byte) []storedRow {
 	rows := make([]storedRow, 0, len(versions)/rowVersionSize)
 	for version := range slices.Chunk(versions, rowVersionSize) {
 		rows = append(rows, storedRow{
@@ -166,7 +171,7 @@ func listRowVersions(ctx context.Context, transaction pgx.Tx, table *catalog.Tab
 		})
 	}
 	slices.SortFunc(rows, func(left, right storedRow) int { return cmp.Compare(left.location, right.location) })
-	return rows, nil
+	return rows
 }
 
 // takeKnownHashes gives each of rows its hash in known, and returns the known rows that are gone.

@@ -15,9 +15,9 @@ import (
 
 // The costs of a full scan of cached data; see journal/decisions/undecoded-data.md.
 const (
-	scanTimePerObject = 12 * time.Microsecond
+	scanTimePerObject = 9 * time.Microsecond
 	scanTimePerMiB    = 2 * time.Millisecond
-	scanTimePerRow    = 300 * time.Nanosecond
+	scanTimePerRow    = 370 * time.Nanosecond
 	// notablePause is the scan time of an unlogged table from which check names it.
 	notablePause = 250 * time.Millisecond
 )
