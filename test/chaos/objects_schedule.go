@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,7 +19,12 @@ import (
 
 const objectRoundCount = 3
 
-var crashPattern = regexp.MustCompile(`^(kill|failover) `)
+var (
+	// crashPattern matches the description of a fault that crashes a server.
+	crashPattern = regexp.MustCompile(`^(failover |kill \S+ (` + onlyDatabaseOption + `|for))`)
+	// disconnectionPattern matches one that ends an agent's connections, which the agent cannot tell from a crash.
+	disconnectionPattern = regexp.MustCompile(`^(failover|kill|` + kindTerminate + `) `)
+)
 
 // createObjectsSQL creates large objects and an unlogged table, each with a logged table that says what it must contain.
 // No fence refuses a superuser's write of a large object, so an ordinary role writes them.
@@ -148,33 +152,33 @@ func (r *run) checkObjects(ctx context.Context) error {
 		r.recordLoss("the primary lacks the acknowledged large object %q", r.objects.bareContents[index])
 	}
 	r.coverage["large objects without a row"] = len(r.objects.bareContents)
-	hasCrashed := r.hasCrashedSinceLastCheck()
+	hasCrashed, wasDisconnected := r.hasRecentFault(crashPattern), r.hasRecentFault(disconnectionPattern)
+	r.objects.checkedAt = time.Now()
 	return errors.Join(err, r.checkBaskets(ctx, primaryDSN, hasCrashed), r.waitForEqualObjects(ctx, primaryDSN),
-		r.removeReplacedObjects(ctx, hasCrashed))
+		r.removeReplacedObjects(ctx, wasDisconnected))
 }
 
-// removeReplacedObjects follows the remedy in `status`. Only a crash or failover may leave a replica unsure of its objects.
-func (r *run) removeReplacedObjects(ctx context.Context, hasCrashed bool) (err error) {
+// removeReplacedObjects follows the remedy in `status`. A replica may save an object only after a lost connection.
+func (r *run) removeReplacedObjects(ctx context.Context, wasDisconnected bool) (err error) {
 	const deleteSQL = "WITH deleted AS (DELETE FROM lagproof.replaced_large_object RETURNING 1) SELECT count(*) FROM deleted"
 	for site, endpoints := range r.endpoints.Shards[0].Copies {
 		var count int
 		err = errors.Join(err, queryRow(ctx, endpoints.DSN, deleteSQL, &count))
-		if r.coverage["large objects that a replica saved"] += count; count > 0 && !hasCrashed {
-			err = errors.Join(err, fmt.Errorf("%s has saved %d large objects although no server has crashed", site, count))
+		if r.coverage["large objects that a replica saved"] += count; count > 0 && !wasDisconnected {
+			err = errors.Join(err, fmt.Errorf("%s has saved %d large objects although no agent has lost its connection", site, count))
 		}
 	}
 	return err
 }
 
-func (r *run) hasCrashedSinceLastCheck() (hasCrashed bool) {
+// hasRecentFault reports whether a fault of a copy that matches pattern has ended since the last checkObjects.
+func (r *run) hasRecentFault(pattern *regexp.Regexp) (isFound bool) {
 	r.updateHistory(func(h *history.History) {
-		hasCrashed = slices.ContainsFunc(h.Faults, func(fault history.Fault) bool {
-			return fault.Shard != "" && fault.RecoveredAt.After(r.objects.checkedAt) &&
-				crashPattern.MatchString(fault.Description) && !strings.Contains(fault.Description, onlyProcessOption)
+		isFound = slices.ContainsFunc(h.Faults, func(fault history.Fault) bool {
+			return fault.Shard != "" && fault.RecoveredAt.After(r.objects.checkedAt) && pattern.MatchString(fault.Description)
 		})
 	})
-	r.objects.checkedAt = time.Now()
-	return hasCrashed
+	return isFound
 }
 
 // checkBaskets allows for PostgreSQL emptying an unlogged table when its server crashes or fails over.
