@@ -93,7 +93,7 @@ func (r *run) runGap(ctx context.Context, planned gap) error {
 		return err
 	}
 	resyncErr := r.waitForResync(ctx, planned)
-	if planned.primaryDamage != "" {
+	if planned.primaryDamage != "" && !r.hasReplacedDamagedServer(ctx, planned) {
 		// runCutover would also accept the unproven rows.
 		r.acceptHistorySlot(ctx)
 		result := r.runCommand(ctx, "cutover", "--to", r.getCutoverTarget(), "--dry-run", "--timeout", stagedCutoverTimeout.String())
@@ -114,6 +114,14 @@ func (r *run) runGap(ctx context.Context, planned gap) error {
 		}
 	}
 	return errors.Join(err, r.setWALRule(ctx, primarySite, false))
+}
+
+// hasReplacedDamagedServer reports whether the interruption has promoted the primary's standby, and that has every row intact.
+func (r *run) hasReplacedDamagedServer(ctx context.Context, planned gap) bool {
+	var intactRowCount int
+	site := r.getPrimarySite()
+	return planned.interruption.kind == "failover" && planned.interruption.site == site &&
+		queryRow(ctx, r.endpoints.Shards[0].Copies[site].DSN, countIntactRowsSQL, &intactRowCount) == nil && intactRowCount == archiveRowCount
 }
 
 // injectGap returns the rows of table archive that each replica had at the end of the gap.
