@@ -109,7 +109,10 @@ func (s *standby) readRows(parent context.Context, request readRequest) (result 
 		if result, err = readRows(ctx, conn.Conn(), request, nil, func() { watchdog.Reset(standbyIdleTimeout) }); err != nil {
 			return err
 		}
-		result.header.WaitDuration += replayDuration
+		// A response that is too large has no rows, and has closed the connection.
+		if result.header.WaitDuration += replayDuration; result.header.IsTooLarge {
+			return nil
+		}
 		return s.waitForReplication(ctx, conn)
 	})
 	if err != nil && parent.Err() == nil && rpc.GetCode(err) != rpc.CodeRefused {
