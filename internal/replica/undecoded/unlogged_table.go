@@ -62,7 +62,7 @@ type tableStore struct {
 const definitionSQL = `
 	SELECT concat_ws(' ', relfilenode, (SELECT string_agg(concat_ws(' ', attname, atttypid, attgenerated), ',' ORDER BY attnum)
 			FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped),
-		(SELECT sum(hashtext(enumlabel || oid)) FROM pg_enum
+		(SELECT sum(hashtext(concat(enumlabel, oid))) FROM pg_enum
 			WHERE EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND atttypid >= 16384)))
 	FROM pg_class WHERE oid = $1 AND relpersistence = 'u'`
 

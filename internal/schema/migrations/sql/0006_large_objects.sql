@@ -15,9 +15,9 @@ CREATE TABLE lagproof.replaced_large_object (
     owner_name name NOT NULL,
     byte_offset bigint NOT NULL,
     data bytea NOT NULL,
-    replaced_at timestamptz NOT NULL DEFAULT now()
+    replaced_at timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (object_id, replaced_at, byte_offset)
 );
-CREATE INDEX ON lagproof.replaced_large_object (object_id);
 
 -- The grants of the functions that write large objects, which a fenced copy has revoked.
 CREATE TABLE lagproof.revoked_grant (function_name text NOT NULL, grantee_name text NOT NULL, is_grantable boolean NOT NULL);

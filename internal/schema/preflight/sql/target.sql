@@ -6,7 +6,7 @@ FROM (
     SELECT tableoid, oid, relnamespace, oid::regclass::text FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
     UNION ALL SELECT tableoid, oid, pronamespace, oid::regprocedure::text FROM pg_proc
     UNION ALL SELECT tableoid, oid, typnamespace, oid::regtype::text FROM pg_type WHERE typtype IN ('d', 'e', 'r')
-    UNION ALL (SELECT tableoid, oid, (SELECT min(oid) FROM pg_namespace WHERE {{user_schema}}), 'large object ' || oid FROM pg_largeobject_metadata LIMIT 1000)
+    UNION ALL (SELECT tableoid, oid, (SELECT min(oid) FROM pg_namespace WHERE {{user_schema}}), concat('large object ', oid) FROM pg_largeobject_metadata LIMIT 1000)
     UNION ALL SELECT tableoid, oid, oid, 'schema ' || oid::regnamespace FROM pg_namespace
     WHERE nspname <> 'public' AND oid NOT IN (SELECT extnamespace FROM pg_extension)
 ) AS object (catalog_oid, object_oid, schema_oid, name)
