@@ -23,7 +23,7 @@ FROM pg_roles, LATERAL (SELECT
         'Run ALTER SYSTEM SET max_slot_wal_keep_size = ''50GB'' with a size that the disk can hold, then SELECT pg_reload_conf(). '
             || 'If the provider fixes the value, alert on the slots'' retained WAL and set schema.allow_unlimited_slot_size.'),
     (has_standby AND major_version < 16, 'warning', 'a failover',
-        'loses lagproof''s replication slots, because PostgreSQL ' || major_version || ' cannot create them on a standby; ' || slot_loss_cost,
+        'loses lagproof''s replication slots, because PostgreSQL ' || major_version::text || ' cannot create them on a standby; ' || slot_loss_cost,
         'If Patroni manages the server, list the slots under slots in its configuration.'),
     (has_standby AND major_version = 16 AND NOT $6, 'warning', 'a failover',
         'loses lagproof''s replication slots, because lagproof cannot keep them on a standby; ' || slot_loss_cost,
