@@ -49,11 +49,11 @@ WITH user_schema AS (
             ARRAY(SELECT conname FROM pg_constraint WHERE contypid = pg_type.oid AND NOT convalidated ORDER BY 1)), NULL
     FROM pg_type WHERE typtype = 'd' AND typnamespace IN (TABLE user_schema)
     UNION ALL
-    SELECT pg_type.tableoid, oid, 'details of range type ' || oid::regtype, 'multirange=' || rngmultitypid::regtype, NULL
+    -- A range type from PostgreSQL 13 gets a multirange type with the default name on a newer copy.
+    SELECT pg_type.tableoid, oid, 'details of range type ' || oid::regtype, 'multirange=' || coalesce(rngmultitypid::regtype::text,
+        format('%s.%I', typnamespace::regnamespace,
+            CASE WHEN typname ~ 'range' THEN regexp_replace(typname, 'range', 'multirange') ELSE left(typname, 52) || '_multirange' END::name)), NULL
     FROM pg_range JOIN pg_type ON oid = rngtypid WHERE typnamespace IN (TABLE user_schema)
-      -- A range type from PostgreSQL 13 gets a multirange type with the default name on a newer copy.
-      AND (SELECT (multirange.typnamespace, multirange.typname) FROM pg_type AS multirange WHERE multirange.oid = rngmultitypid) <> (typnamespace,
-          CASE WHEN typname ~ 'range' THEN regexp_replace(typname, 'range', 'multirange') ELSE left(typname, 52) || '_multirange' END::name)
     UNION ALL
     SELECT tableoid, oid, 'base type ' || oid::regtype,
         format('owner=%s functions=%s length=%s by_value=%s category=%s preferred=%s delimiter=%s element=%s collation=%s default=%L',
