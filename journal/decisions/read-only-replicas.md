@@ -12,7 +12,7 @@ and would put a reload into the pause.
 
 | Obstacle | Answer |
 |---|---|
-| `lagproof.bypass_fence` and the emergency SQL would need another `SET`. | Superusers and lagproof's role are exempt. An application that connects as a superuser therefore still selects a replica. |
+| `lagproof.bypass_fence` and the emergency SQL would need another `SET`. | Superusers are exempt. Only a superuser can exempt them, so a restricted role sets nothing; the first version did, and broke the bypass. An application that connects as a superuser therefore still selects a replica. |
 | The roles' synchronization would remove the setting, or copy it. | lagproof spells its values `YeS` and `nO`, which PostgreSQL stores as written. A table that recorded them would be lost with schema `lagproof`. |
 | Gateways log in to the target before it opens. | They already give such a login the defaults of the session that it continues. |
 | A direct session that began on a replica stays read-only after the opening. | Documented. |

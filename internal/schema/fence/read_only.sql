@@ -1,7 +1,7 @@
 
 -- set_read_only makes the database's new sessions read-only, or undoes that. Clients choose among hosts by this setting; it
 -- enforces nothing. The spellings YeS and nO tell lagproof's values from the application's, which it never replaces.
--- The roles that may write to a replica are exempt. It writes only a change, and nothing without the database owner's privileges.
+-- Superusers, who may bypass the fence, are exempt. Only a superuser can exempt them, so no other role sets it. It writes only a change.
 CREATE OR REPLACE FUNCTION lagproof.set_read_only(is_read_only boolean)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -20,9 +20,9 @@ BEGIN
         ), required AS (
             SELECT setrole FROM (
                 SELECT 0::oid UNION
-                SELECT oid FROM pg_roles WHERE rolname = current_user OR rolsuper AND rolcanlogin AND current_setting('is_superuser')::boolean
+                SELECT oid FROM pg_roles WHERE rolsuper AND rolcanlogin
             ) AS role (setrole)
-            WHERE is_read_only AND NOT EXISTS (SELECT FROM stored WHERE NOT is_own AND stored.setrole IN (0, role.setrole))
+            WHERE is_read_only AND current_setting('is_superuser')::boolean AND NOT EXISTS (SELECT FROM stored WHERE NOT is_own AND stored.setrole IN (0, role.setrole))
         )
         SELECT concat('ALTER ', 'ROLE ' || nullif(setrole, 0)::regrole || ' IN ', 'DATABASE ', quote_ident(datname), CASE
             WHEN required IS NULL THEN ' RESET default_transaction_read_only'
