@@ -60,11 +60,13 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [log-relay](decisions/log-relay.md) | Sending the log out of the primary's site once | |
 | [log-retention-and-xids](decisions/log-retention-and-xids.md) | Retention and transaction IDs at the design rate | |
 | [log-store-takeover](decisions/log-store-takeover.md) | Log store takeover without assigning a position twice | |
+| [managed-services](decisions/managed-services.md) | Managed services without access to one | |
 | [mismatch-localization](decisions/mismatch-localization.md) | Localizing a mismatch | Partly replaced by [dense-differences](decisions/dense-differences.md) |
 | [multiset-hash-trees](decisions/multiset-hash-trees.md) | Additive hash trees | |
 | [narrowed-promises](decisions/narrowed-promises.md) | Where the manual of fe3df62 narrowed a promise | |
 | [no-ddl-without-a-slot](decisions/no-ddl-without-a-slot.md) | No DDL commits without a valid slot | |
 | [node-rpc](decisions/node-rpc.md) | Calls between nodes | |
+| [older-versions](decisions/older-versions.md) | PostgreSQL 13 and 14 | |
 | [one-protocol-version](decisions/one-protocol-version.md) | One protocol version on all nodes | |
 | [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) | One rule for a gap | Partly replaced by [gap-fill](decisions/gap-fill.md) |
 | [pacing-and-queues](decisions/pacing-and-queues.md) | Pacing an application whose requests queue | |
@@ -110,6 +112,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [subleaves](decisions/subleaves.md) | Leaves that follow a table's size | |
 | [table-locks](decisions/table-locks.md) | Locking a saturated table | |
 | [table-selection](decisions/table-selection.md) | Changing the selection during a migration | |
+| [undecoded-data](decisions/undecoded-data.md) | Large objects and unlogged tables | |
 | [user-code-check-under-locks](decisions/user-code-check-under-locks.md) | Repair checks for user code under locks | |
 | [user-code](decisions/user-code.md) | Running a table's functions | |
 | [validate-constraint](decisions/validate-constraint.md) | VALIDATE CONSTRAINT on a replica | |
