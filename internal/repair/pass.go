@@ -222,9 +222,15 @@ func (p *pass) newBatch(rows []ledger.DivergedRow) batch {
 		part := parts[len(parts)-1]
 		difference := row.Differences[p.site]
 		part.Items = append(part.Items, item{Key: row.Key, WasAbsent: difference.Replica.Sum.Count == 0 && !difference.IsReplicaDamaged})
-		part.NeedsReindex = part.NeedsReindex || p.mayHaveStaleEntries(row) && !p.reindexedTables[row.Table]
+		part.NeedsReindex = part.NeedsReindex || p.mayHaveStaleEntries(row) && !p.isReindexedSince(row)
 	}
 	return parts
+}
+
+// isReindexedSince reports whether the indexes of the target have been rebuilt after the damage of row.
+func (p *pass) isReindexedSince(row ledger.DivergedRow) bool {
+	position, isFound := p.targets[p.site].reindexPositions.Load(row.Table)
+	return p.reindexedTables[row.Table] || isFound && row.Differences[p.site].LatestPosition <= position.(change.Position)
 }
 
 // mayHaveStaleEntries reports whether the target's damage at row can have left index entries that point to no tuple. It
@@ -258,6 +264,9 @@ func (p *pass) countRows(part *tableBatch, rows []ledger.DivergedRow) (unprovenR
 	repairedCount := int64(len(part.Items) - len(unprovenRows) - len(part.violatedConstraints))
 	p.result.RepairedCount += repairedCount
 	p.reindexedTables[part.Table] = p.reindexedTables[part.Table] || part.NeedsReindex
+	if state, isReplica := p.policy.replicas[p.site]; isReplica && part.NeedsReindex {
+		p.targets[p.site].reindexPositions.Store(part.Table, state.Position)
+	}
 	p.publishRepairedRows(repairedCount)
 	return unprovenRows
 }

@@ -73,6 +73,8 @@ type target struct {
 	claimTimeout host.Watched[time.Duration]
 	// rangeCopies maps a change.TableName to the *rangeCopy of its last ledger.DivergedTable.
 	rangeCopies sync.Map
+	// reindexPositions maps a change.TableName to a checkpoint that the replica sealed before the last rebuild of its indexes.
+	reindexPositions sync.Map
 	// soloEndTime is when the copy may take part in a sharedCopy again.
 	soloEndTime host.Watched[time.Time]
 }

@@ -80,8 +80,17 @@ func TestDenseDifferencesAreReportedAndCopiedByRange(t *testing.T) {
 
 func TestInterruptedRangeCopyRebuildsTheIndexesOnce(t *testing.T) {
 	t.Parallel()
+	requireOneRebuildAcrossABreak(t, rangeTableSQL, "200KB", 10000)
+}
+
+func TestInterruptedRepairByKeyRebuildsTheIndexesOnce(t *testing.T) {
+	t.Parallel()
+	requireOneRebuildAcrossABreak(t, strings.Replace(rangeTableSQL, "60000", "15000", 1), "20KB", 2000)
+}
+
+func requireOneRebuildAcrossABreak(t *testing.T, initSQL, rate string, firstBatchRowCount int) {
 	cluster := harness.StartVerified(t, harness.Options{
-		InitSQL: rangeTableSQL, Settings: append([]string{"repair.rate=200KB"}, manualRepairSettings...),
+		InitSQL: initSQL, Settings: append([]string{"repair.rate=" + rate}, manualRepairSettings...),
 	})
 	filedamage.FindHeap(t, cluster, "cloud-b", "item").ModifyContent(func(content []byte) { clear(content) })
 	cluster.Run("scrub", "--site", "cloud-b").RequireExit(t, harness.ExitMismatch)
@@ -91,7 +100,7 @@ func TestInterruptedRangeCopyRebuildsTheIndexesOnce(t *testing.T) {
 	}
 	results := make(chan harness.Result, 1)
 	go func() { results <- cluster.Run("repair", "--timeout", "2m") }()
-	harness.WaitUntil(t, "the second batch is written", func() bool { return countRows() > 10000 })
+	harness.WaitUntil(t, "the second batch is written", func() bool { return countRows() > firstBatchRowCount })
 	cluster.InjectFault("partition", "cloud-b")
 	harness.WaitUntil(t, "the pass fails", func() bool { return strings.Contains(cluster.ReadLog("onprem-0"), "repair failed") })
 	cluster.InjectFault("heal")
