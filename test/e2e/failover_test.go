@@ -45,19 +45,24 @@ func TestFailoversWithSynchronizedSlotNeedNoResync(t *testing.T) {
 	}
 }
 
-func testFailoversWithoutResync(t *testing.T, majorVersion int) {
-	cluster := startWithoutRepair(t, "--postgres-bin", pgtest.GetBinDirectory(t, majorVersion))
+func waitForStandbySlot(t *testing.T, cluster *harness.Cluster, site, slotPrefix string) {
+	t.Helper()
 	configuration, err := config.Load(cluster.ConfigPath)
 	require.NoError(t, err)
+	standbyDSN := configuration.Shards[0].Copies[site]
+	harness.WaitUntil(t, "the standby has the slot", func() bool {
+		pgtest.Exec(t, cluster.GetDSN(0, site), "SELECT pg_log_standby_snapshot()")
+		return pgtest.QueryValue[bool](t, selectStandby(t, standbyDSN),
+			"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ $1 AND NOT temporary AND "+
+				"NOT to_jsonb(pg_replication_slots) @> '{\"synced\": false}')", slotPrefix)
+	})
+}
+
+func testFailoversWithoutResync(t *testing.T, majorVersion int) {
+	cluster := startWithoutRepair(t, "--postgres-bin", pgtest.GetBinDirectory(t, majorVersion))
 	load := cluster.StartLoad(200)
 	failOver := func(site, slotPrefix string) {
-		standbyDSN := configuration.Shards[0].Copies[site]
-		harness.WaitUntil(t, "the standby has the slot", func() bool {
-			pgtest.Exec(t, cluster.GetDSN(0, site), "SELECT pg_log_standby_snapshot()")
-			return pgtest.QueryValue[bool](t, selectStandby(t, standbyDSN),
-				"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ $1 AND NOT temporary AND "+
-					"NOT to_jsonb(pg_replication_slots) @> '{\"synced\": false}')", slotPrefix)
-		})
+		waitForStandbySlot(t, cluster, site, slotPrefix)
 		cluster.InjectFault("failover", site+"-0")
 		load.WaitForCommits(100)
 		cluster.RequireMatch()
