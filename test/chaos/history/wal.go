@@ -97,6 +97,9 @@ func (r *replayer) addChange(table, operation, tuples string) {
 	switch {
 	case operation == "TRUNCATE":
 		for name := range strings.SplitSeq(table, ", ") {
+			if strings.HasPrefix(name, "public.") {
+				r.current.ChangeCount++
+			}
 			for key := range r.tables[name] {
 				r.removeRow(name, key)
 			}
