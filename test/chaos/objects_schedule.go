@@ -13,6 +13,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/devcluster"
 	"lagproof.dev/lagproof/internal/platform/host"
+	"lagproof.dev/lagproof/test/chaos/checker"
 	"lagproof.dev/lagproof/test/chaos/history"
 	"lagproof.dev/lagproof/test/oracle"
 )
@@ -165,7 +166,10 @@ func (r *run) removeReplacedObjects(ctx context.Context, wasDisconnected bool) (
 		var count int
 		err = errors.Join(err, queryRow(ctx, endpoints.DSN, deleteSQL, &count))
 		if r.coverage["large objects that a replica saved"] += count; count > 0 && !wasDisconnected {
-			err = errors.Join(err, fmt.Errorf("%s has saved %d large objects although no agent has lost its connection", site, count))
+			r.losses = append(r.losses, checker.Violation{
+				Promise:     checker.PromiseRecovery,
+				Description: fmt.Sprintf("%s has saved %d large objects although no agent has lost its connection", site, count),
+			})
 		}
 	}
 	return err
