@@ -124,6 +124,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [backlog-rate](measurements/backlog-rate.md) | What limits a backlog of one-row transactions | |
 | [baseline](measurements/baseline.md) | Baseline: v0.1.0 | |
 | [bulk-copy](measurements/bulk-copy.md) | What the copy's pipeline gained, and what is left | |
+| [fault-check-of-gap-fill-and-objects](measurements/fault-check-of-gap-fill-and-objects.md) | Gap fills, sequences, late fences, large objects and pooler hooks under load and faults | |
 | [fault-check-of-large-data-paths](measurements/fault-check-of-large-data-paths.md) | Large transactions, index builds, gaps and range repair under load and faults | |
 | [fault-check-of-the-redesigns](measurements/fault-check-of-the-redesigns.md) | The redesigned paths under load and faults | |
 | [chaos-test](measurements/chaos-test.md) | The chaos test | |

@@ -24,7 +24,6 @@ chaos: setup chaos-build
 	bin/chaos run --family sequence --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family start --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family fill --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
-	bin/chaos run --family objects --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family capture --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --family copy --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	mkdir -p bin/lowered && bin/chaos build-lowered $(CURDIR)/bin/lowered
@@ -33,6 +32,7 @@ chaos: setup chaos-build
 	bin/chaos run --binary bin/lowered/lagproof --family index --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --binary bin/lowered/lagproof --family divergence --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 	bin/chaos run --binary bin/lowered/lagproof --family gap --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
+	bin/chaos run --family objects --seed $(CHAOS_SEED) --count $(CHAOS_COUNT)
 
 # chaos-measure prints the client stall and the time to the next match for each kind of fault.
 chaos-measure: setup chaos-build

@@ -43,7 +43,7 @@ it is still read-only, but no client saw an error.
 
 ## Runs
 
-Of 39 completed chaos runs without a planted bug, 27 passed. An L marks lowered thresholds.
+Of 40 completed chaos runs without a planted bug, 28 passed. An L marks lowered thresholds.
 
 | Family | Seeds that passed (commit) | Failed |
 |---|---|---|
