@@ -43,11 +43,11 @@ it is still read-only, but no client saw an error.
 
 ## Runs
 
-Of 40 completed chaos runs without a planted bug, 28 passed. An L marks lowered thresholds.
+Of 41 completed chaos runs without a planted bug, 29 passed. An L marks lowered thresholds.
 
 | Family | Seeds that passed (commit) | Failed |
 |---|---|---|
-| `mixed`, `compound`, `storage`, `standby` | 301 to 304 (f5be46fd) | |
+| `mixed`, `compound`, `storage`, `standby` | 301 to 304 (f5be46fd); `mixed` 330 (ab1d1d6c) | |
 | `integrity` | 305 (adb392a7) | 305 (f5be46fd): a repair of the primary missed its timeout, with a replica 30 s behind on four overloaded cores |
 | `adoption` | 306 (adb392a7) | 306 (cc632f56): no trial checkpoint matched within 2 s, on the same cores |
 | `fill` | 1, 2 (121c338d); 4 (3c7dea4b) | 4 (558cf79c): the history did not count a `TRUNCATE` |
