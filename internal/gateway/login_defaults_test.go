@@ -69,3 +69,13 @@ func TestReadEndpointAppliesTheRequirementOfTheRole(t *testing.T) {
 	pgtest.Exec(t, f.server.DSN(), "ALTER ROLE postgres SET lagproof.max_staleness = '2s'")
 	require.ErrorContains(t, trySQL(pgtest.Connect(t, f.getReadDSN("")), "TABLE item"), "lagproof.max_staleness = 2s")
 }
+
+func TestServerProbesAnIdleConnectionUnlessTheClientChoosesOtherwise(t *testing.T) {
+	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
+		require.Equal(t, "30", getSetting(t, f.connectClient(), "tcp_keepalives_idle"))
+		client := pgtest.Connect(t, f.getDSN("")+"?options=-c%20tcp_keepalives_idle%3D600")
+		require.Equal(t, "600", getSetting(t, client, "tcp_keepalives_idle"))
+		f.cutOver(targetSite)
+		require.Equal(t, "600", getSetting(t, client, "tcp_keepalives_idle"))
+	})
+}

@@ -56,6 +56,10 @@ func (e *LoginError) IsTransient() bool { return pgerrcode.IsOperatorInterventio
 // IsOverLimit reports whether the server or the role has too many connections.
 func (e *LoginError) IsOverLimit() bool { return pgerrcode.IsInsufficientResources(e.Code) }
 
+// keepaliveOptions free the backend of a connection that the gateway closed while the link was broken. By default it
+// would count against max_connections for two hours, and could prevent a cutover.
+const keepaliveOptions = "-c tcp_keepalives_idle=30 -c tcp_keepalives_interval=10"
+
 // handshake is the state of one login.
 type handshake struct {
 	credentials Credentials
@@ -70,8 +74,9 @@ func (c *Connection) logIn(login Login, database string) error {
 	parameters := map[string]string{}
 	maps.Copy(parameters, login.Parameters)
 	parameters["user"], parameters["database"] = login.Role, database
+	// The client's own options follow, and so take precedence.
+	parameters["options"] = keepaliveOptions + " " + parameters["options"]
 	if c.run.version.HasSessionTimeouts() {
-		// The client's own options follow, and so take precedence.
 		parameters["options"] = "-c client_connection_check_interval=1000 " + parameters["options"]
 	}
 	frontend := pgproto3.NewFrontend(c.Reader.NewMessageSource(), c)
