@@ -87,3 +87,6 @@ No log was searched for a resync that replicas share.
 | Manual repair in `TestRepairOfKeysThatDamageMadeInvalidOrDuplicate` | The assertions are unchanged, and never required an automatic repair. |
 | ab1d1d6c waits for the standby's slot where `TIMELINE_HISTORY` is refused. | Less strict: it drops a case in which the primary stays fenced. That is now a known issue. |
 | `retiredKeyPattern` | It matches only keys of a gap's evidence. Its claim about an open gap of an old release was not tested. |
+
+One earlier reproduction needs an adapted copy: `repair/resync_command_deletes_lost_rows.sh` exits with 2, because the fill leaves no resync to stop. It passes with
+`VACUUM FULL lagproof.marker` on the source before `stop_database_for_damage`.

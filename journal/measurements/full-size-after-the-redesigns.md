@@ -48,5 +48,50 @@ Mean goroutines of the 16 sources' transfer: 48 waited for pacing, 26 for the da
   warned of their 5 GB limit, and one reached it.
 - A narrow row costs the source's agent 6 to 10 µs, and all of that is paced.
 
-The next question needs only two such shards: how much of the copy's time is pacing?
-After the fixes, four shards must show whether the copy, the drain, the cutover and a failover gained, on enough hosts to include a slow one.
+## Two single shards
+
+The question: how much of the copy's time is pacing? Two independent migrations of one such shard ran at 916b4b61, after the first fixes, for 20 core-hours. Their
+machines differed, so the answer is rough.
+
+| | Rows loaded | Cutover permitted | The application's median, before and during |
+|---|---|---|---|
+| Default pacing | 212 to 290 s | 365 s | 6 and 12 ms |
+| `pacing.min_rate: 2GiB` | 190 s | 260 s | 17 and 17 ms |
+
+I expected pacing to explain the difference. But the paced source's rate stayed above 300 MiB/s after its first 12 s, and its last replica was late because
+[the targets replayed DDL at different times](../decisions/copy-on-saturated-hosts.md). Both sources were about 70% busy, and the agent took two cores.
+
+Two dropped slots cost 2.5 and 7.2 s. **A failover took 169 s:** the promoted standby had two cores, one connection timed out, and the [fill](../decisions/gap-fill.md) gave way to a resync.
+The acknowledged transactions were in all copies of both migrations. The checksums agreed for the first, and did not finish on that standby within my timeout.
+
+## Four shards
+
+The question: did the fixes gain, on enough hosts to include a slow one? A quarter of the full size ran at bca09fac, with links of 2.5 Gbit/s and 5,000 sequences,
+for 77 core-hours. These machines had an older processor. One source had 24 to 35% steal time.
+
+| Measure | Result | Limit or goal |
+|---|---|---|
+| Rows loaded: half, last | 290 s, 580 s | 84 s |
+| **First match of each shard** | **352, 357, 468 and 658 s; cutover permitted after 678 s** | About 90 s |
+| A backlog of 2.3 million changes a shard | 49, 56, 69 and 72 s | About 15 s |
+| From the command to the commit, after a dry run and beside transactions of 3 to 10 s | 10 s for the cutover and for the rollback | 30 s |
+| The gateways' hold | 0.35 and 0.45 s | 0.5 s |
+| The longest transaction around them, with queueing | 1.3 and 1.7 s; no error | 0.5 s |
+| All four slots dropped: next match, pause of regional reads | 2.0 s in the median and 4.9 s at most; 5.0 s | 10 s; 5 s |
+| The same beside the long transactions | 13.1 s; 13.3 s | 10 s; 5 s |
+| A failover on PostgreSQL 15 to a standby of eight cores | 6.6 s; 7.1 s | 10 s; 5 s |
+
+The application kept its rate throughout. No slot was lost in the copy. All 24.9 million acknowledged transactions were in all copies, and the checksums of 110 million rows agreed.
+
+**The first cutover could not start.** A dry run had left its connections on the targets, the link broke, and the gateways closed them unnoticed. Those 300 to 430 backends
+on each target left no room for the next preparation. I terminated them by hand. The gateway now has the server probe its connections; that fix has run only in a test of the setting.
+
+## What stands in the way
+
+1. **The source's processors.** With the application, its capture and the copy, a source was 69 to 78% busy, or 90% with its steal time. The agent compresses (28% of its time), hashes
+   (22%) and indexes (15 to 20%) every row there before it can send the next chunk, and 2 to 10 of its goroutines waited for the digest index. 63c854af hashed the source beside the copy and
+   loaded half of the replicas in 227 s. So one read saves the source's disk, but puts the hashing on the copy's critical path. Not tried: sending a chunk before it is indexed, a cheaper
+   compression while the link has room, and reading from the standby while the primary is saturated.
+2. **The replicas' tail** of 60 to 100 s: index builds and the read-back keep four cores 80 to 90% busy.
+3. **A backlog** drains at 3 to 5 times the limit. [The WAL that it writes](../decisions/replica-wal-volume.md) was the largest cost found.
+4. **After the hold,** opening the fence took up to 0.35 s, and the queued transactions then compete for cold pages across a link.
