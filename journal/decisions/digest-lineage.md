@@ -49,3 +49,9 @@ We did not trace the 45 and 86 MiB. The counters include other readers, such as 
 expression mentions, and a renamed column of a table with a generated column that is written before the definitions are read.
 A primary that loses its index starts new lineages. At first the replicas then read the altered tables again, after the primary.
 Now the primary adopts a replica's lineage for a table of which it has read less than half, which normally repeats a second of work.
+
+## Three replicas at one checkpoint
+
+The comparers run concurrently. Once the first had made the primary adopt a lineage, the primary's old table was gone, so it was no longer restartable for a later
+comparer of the same checkpoint. That replica then adopted the lineage that the primary had just given up, and read its table twice. A test failed on that once, with 5 ms between
+the two log lines. A replaced table now counts as restartable, which at worst defers the alignment by a checkpoint.

@@ -161,12 +161,13 @@ func (v *View) FindCurrentName(name change.TableName) change.TableName {
 }
 
 // ListRestartableTables returns the tables that have a new lineage, and whose first pass has still not read half.
+// That includes a table that has been replaced since, as by the adoption of another replica's lineage.
 func (v *View) ListRestartableTables() (names []change.TableName) {
 	for name, sealed := range v.tables {
 		if sealed.IsBuilt || sealed.LineageDigest != (rowhash.Digest{}) {
 			continue
 		}
-		if t, err := v.index.GetTable(sealed.ID); err == nil && !t.IsBuilt && 2*t.Pass.GetReadBytes() <= t.Pass.SizeBytes {
+		if t, err := v.index.GetTable(sealed.ID); err != nil || !t.IsBuilt && 2*t.Pass.GetReadBytes() <= t.Pass.SizeBytes {
 			names = append(names, name)
 		}
 	}
