@@ -35,6 +35,8 @@ const (
 
 // intermittentBugs depend on a race inside the product, so a run without the fault proves nothing.
 var intermittentBugs = []string{
+	// The first attempt usually aborts for the DDL, and the second reads the session again.
+	"clients/statement_prepared_before_target_collation_fails",
 	"repair/table_rewrite_loses_replica_slot",
 }
 

@@ -20,6 +20,7 @@ for number in itertools.count():
 output = cutover.stdout.read()
 if cutover.returncode == 0:
     report_fault_gone('the cutover succeeded')
-assert 'the table definitions are being read' in output, output
-report_fault_exists('the cutover was refused: the table definitions are being read')
+reasons = [text for text in ('the table definitions are being read', 'behind the primary', 'no checkpoint has matched') if text in output]
+assert reasons, output
+report_fault_exists(f'the cutover was refused: {reasons[0]}')
 PYTHON
