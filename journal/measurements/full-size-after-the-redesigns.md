@@ -95,3 +95,15 @@ on each target left no room for the next preparation. I terminated them by hand.
 2. **The replicas' tail** of 60 to 100 s: index builds and the read-back keep four cores 80 to 90% busy.
 3. **A backlog** drains at 3 to 5 times the limit. [The WAL that it writes](../decisions/replica-wal-volume.md) was the largest cost found.
 4. **After the hold,** opening the fence took up to 0.35 s, and the queued transactions then compete for cold pages across a link.
+
+## One machine
+
+Three alternating runs of 63c854af and 397b953a on 32 otherwise idle cores. The three scripts ran at once, on 16, 8 and 8 of them.
+
+| Script | 63c854af | 397b953a |
+|---|---|---|
+| `time_to_permitted_cutover.sh` | A timeout, 24.0 and 27.7 s | 30.5, 26.3 and 26.3 s: no gain |
+| `failover_under_load.sh` with 2 million rows: next match after the primary's failover | 6.3, 4.7 and 5.8 s | 0.2 s each time |
+| The same after a replica's | 3.2, 2.6 and 4.2 s | 0.1 s each time |
+| The same after the loss of the agent's disk | 4.8, 3.3 and 3.6 s | 4.5, 3.9 and 4.2 s |
+| `cutover_with_many_sessions.sh`: longest transaction | 2.2, 3.3 and 2.3 s | 2.2, 1.3 and 2.4 s |

@@ -13,10 +13,14 @@ func TestCutoverWarmsThePagesThatThePrimaryUses(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
 		Arguments: []string{"--postgres-setting", "shared_buffers=8MB"},
+		// A scrub of table call would evict every shared buffer.
+		Settings: []string{"scrub.interval=1h"},
 		InitSQL: `CREATE TABLE tariff (id int PRIMARY KEY, note text); CREATE TABLE call (LIKE tariff INCLUDING ALL);
 			INSERT INTO tariff SELECT n, repeat('t', 400) FROM generate_series(1, 2000) AS n;
 			INSERT INTO call SELECT n, repeat('c', 400) FROM generate_series(1, 50000) AS n; VACUUM ANALYZE`,
 	})
+	// This waits for the reads that follow the initial copy.
+	cluster.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--timeout", harness.Timeout.String())
 	// measureHitShare returns the share of the pages of query that were in shared buffers.
 	measureHitShare := func(site, query string) float64 {
 		plans := pgtest.QueryValue[[]map[string]any](t, cluster.GetDSN(0, site), "EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) "+query)
