@@ -12,6 +12,19 @@
 //     any error, and whenever the oldest batch times out on a lock.
 //   - A transaction with DDL or TRUNCATE, or one much larger than a batch, runs alone and in bounded memory.
 //     A speculation may have written its first changes while it was still open on the primary.
+//
+// A batch merges the changes of each row, and orders its writes so that they violate no unique constraint. Batches grow
+// during a backlog, so that a hot row is written less often. If lookups wait for the disk, further connections read the
+// heap, TOAST and B-tree pages of a batch in advance; other index types are not read ahead.
+//
+// A diverged row never stops the log: the applier skips or quarantines it, and records a deviation. DROP INDEX CONCURRENTLY
+// admits duplicates before it is logged, so at a duplicate in a unique index without a constraint the applier asks the
+// primary's agent whether it still enforced that index. During a promotion it drops the index without an answer, and
+// records that in lagproof.ddl_failure.
+//
+// A speculation is rolled back if another backend waits for one of its locks, a row is missing or rejected, its preview
+// stalls, a slot nears its limit, or the copy becomes the target of a cutover. It starts again only after a restart, or
+// after the primary has rolled back to a much earlier savepoint and the transaction has doubled in size.
 package apply
 
 import (

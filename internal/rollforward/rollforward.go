@@ -6,6 +6,15 @@
 // applies the rest of the log. If the primary accepted writes after the fork, or the fork is unknown,
 // either history would overwrite acknowledged writes of the other, so the primary stays fenced. So does one that was
 // restored to a recovery target.
+//
+// The fork is known from the slot (a disk snapshot), from a new timeline (point-in-time recovery or a promotion), or in the
+// first run of a base backup if lagproof's role may call pg_stat_file. A backup of release fe3df62 or earlier records no
+// confirmed run, so only its statistics can exclude a write; see statisticsDelay.
+//
+// The log holds no sequences, roles or settings, so they come from the replicas' samples and from the nodes' copies of the
+// roles. A rename is repeated only if the backup has the role as it was last replicated and the names are unambiguous. A
+// change in the last seconds before the backup, and again later, looks like one that the operator made after the restore.
+// The primary stays fenced in both doubtful cases.
 package rollforward
 
 import (

@@ -7,6 +7,18 @@
 // A chain of readers decodes consecutive stretches of the WAL. Normally it has one, the walsender of the permanent slot.
 // A planner appends readers of temporary copies of that slot: one for each stretch of a backlog, or SQL batches for a
 // high rate of short transactions. journal/decisions/capture-readers.md has the measurements.
+//
+// The planner chooses by the load, with the thresholds of defaultTuning:
+//
+//   - One walsender serves an ordinary load, and every cutover, because it has the lowest latency.
+//   - SQL batches serve a primary with a high commit rate and no long transaction. They cost the server about a third of
+//     a walsender, and delay a change by about 200 ms unless a reader calls Stream.Expedite.
+//   - Parallel stretches serve a backlog. Each reader must repeat the last transaction of its predecessor.
+//
+// If a temporary slot fails or stalls, reading continues from the permanent one. A reader first rereads the WAL from the
+// oldest transaction that is open at its start, and can start only at a record of the running transactions. While
+// lagproof is down, the server logs one only every 15 s, so the backlog of a shorter outage is not divided. No other
+// reader starts while a lone one streams a large transaction.
 package capture
 
 import (

@@ -8,6 +8,9 @@
 //
 // The site's own PostgreSQL is the only arbiter: the store that holds an advisory lock there is the
 // leader, and a row there (the anchor) holds a Point that the slot can still continue.
+//
+// A transaction is served only after the synchronous standby has flushed it, so a failover cannot remove it. The leader
+// continues without a mirror that is later than mirrorTimeout; until the mirror catches up, one disk holds the log's end.
 package logstore
 
 import (

@@ -16,6 +16,15 @@
 //     TRUNCATE end a round, and are replayed while no chunk is in flight.
 //
 // journal/decisions/bulk-copy-pipeline.md has the argument.
+//
+// Tables with the most secondary indexes load first, so that their builds overlap the other loads. One with a BRIN or
+// clustered index loads on one connection, in physical order. The primary serves each chunk that it also hashes, because
+// its digests must describe its own rows; a standby may serve the others.
+//
+// The target that needs a chunk first reads it and relays it. A slower target skips chunks, so that it delays no other,
+// and later fetches their rows from a faster one while the primary lists only the keys. It needs the primary for a table
+// without a key, or with one whose equal values can differ as text. Shards share a saturated link in proportion to their
+// remaining bytes, so that the largest does not finish alone.
 package backfill
 
 import (

@@ -28,7 +28,7 @@ func (s replayingServer) Scan(destinations ...any) error {
 	return nil
 }
 
-// The cluster tests use longer timeouts. These tests check the limits of docs/apply.md on a virtual clock.
+// The cluster tests use longer timeouts. These tests check the default limits on a virtual clock.
 func TestDefaultTimeoutAcceptsOnlyAStandbyWithinThreeSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := standby{primary: replayingServer{}, timeouts: DefaultStandbyTimeouts}

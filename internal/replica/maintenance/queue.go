@@ -1,4 +1,8 @@
 // Package maintenance builds the deferred indexes of a replica, and vacuums and analyzes its tables, while the log is applied.
+//
+// The indexes of a small table are built together under a lock that blocks the applier, if it has no backlog and their WAL
+// fits the slot's limit. Any other is built concurrently as lagproof_deferred_*, and DDL on its table cancels that build.
+// Tables are frozen during the copy, because a new primary must otherwise rewrite every page within 2^31 transactions.
 package maintenance
 
 import (

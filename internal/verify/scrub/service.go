@@ -7,6 +7,13 @@
 // first pass takes most ranges from the reads of the initial copy; see copyShare.
 //
 // The package also checks the copy's PostgreSQL indexes, and compares its physical standbys with it.
+//
+// A target's first pass reads its stored pages during the load: a table that is mostly TOAST just behind the loaders, and
+// any other once it is loaded. Those pages are probably cached, so that pass proves the load but not the storage. The WAL
+// feed omits generated values, so the scrub checks each against its expression and against the primary's result.
+//
+// Only an error by which PostgreSQL reports corruption counts as damage to an index. A standby's index check is abandoned
+// when it delays replay, and is made after a promotion instead.
 package scrub
 
 import (
