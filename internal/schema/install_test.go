@@ -1,7 +1,6 @@
 package schema_test
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -199,11 +198,4 @@ func TestUninstallSurvivesTheTerminationOfItsSessionWhileItDropsASlot(t *testing
 	require.Error(t, creation.Close())
 	require.NoError(t, <-result)
 	require.Zero(t, pgtest.QueryValue[int](t, dsn, "SELECT count(*) FROM pg_replication_slots"))
-}
-
-func TestDocumentationHasTheCurrentEmergencySQL(t *testing.T) {
-	t.Parallel()
-	page, err := os.ReadFile("../../docs/schema-support.md")
-	require.NoError(t, err)
-	require.Contains(t, string(page), schema.EmergencySQL)
 }

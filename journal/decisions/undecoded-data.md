@@ -22,8 +22,19 @@ A direct `DELETE FROM pg_largeobject` causes a full scan, but is missed if its t
 
 ## Measurements
 
-Three virtual cores of a machine with a load average of 200, so the times are upper bounds. docs/large-objects.md has the benchmark. An
-earlier run of it beside other tests gave proofs of 55 ms (a million objects), 1.1 s (a million rows) and 3.6 s (100,000 objects without the WAL).
+Three virtual cores of a machine with a load average of 200, so the times are upper bounds. `go test ./internal/replica/undecoded -run - -bench Proof -benchtime 5x`
+runs both servers and both agents on loopback, with cached data. The proof follows 100 changes, and includes the source's and the target's part.
+
+| Data | First scan and copy | Proof |
+|---|---|---|
+| 1,000 objects of 160 bytes | 2.4 s | 40 ms |
+| 1,000,000 such objects | 52 s | 51 ms |
+| 100,000 such objects, without the WAL | 5.6 s | 1.7 s |
+| 1,000 objects of 256 KiB, without the WAL | 5.0 s | 1.1 s |
+| 1,000 unlogged rows | 0.6 s | 36 ms |
+| 1,000,000 unlogged rows | 10 s | 0.74 s |
+
+An earlier run of it beside other tests gave proofs of 55 ms (a million objects), 1.1 s (a million rows) and 3.6 s (100,000 objects without the WAL).
 
 A local cluster of four sites, all on those cores, with a million objects of 32 to 256 bytes and 5,000 unlogged rows:
 
