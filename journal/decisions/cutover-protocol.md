@@ -164,8 +164,8 @@ A test exposed it: the command's timeout ended during that request, the check pa
 Refusing every blocker of the site would also have refused an old scrub. `finish` now reads the agent's own answer to the refresh,
 and refuses a failed comparison too.
 
-The stall is three round trips plus local work, whatever the number of shards; [benchmarks.md](../docs/benchmarks.md) has
-measurements. [gateway.md](../docs/gateway.md#sessions-at-a-cutover) describes how sessions move.
+The stall is three round trips plus local work, whatever the number of shards; [benchmarks.md](../../docs/benchmarks.md) has
+measurements. [gateway.md](../../docs/gateway.md#sessions-at-a-cutover) describes how sessions move.
 
 ### Where the time went
 

@@ -232,7 +232,7 @@ These succeed on the primary and block cutover, naming the object:
 - a new unlogged table or large object;
 - a partition bound such as `now()`, or a default with the literal `'now'`, which each copy evaluates for itself;
 - a change that fires no event trigger, such as `REASSIGN OWNED`, renaming a role, DDL on an event trigger, or a direct client's
-  [`EXPLAIN ANALYZE CREATE TABLE AS`](../docs/cutover.md#the-fence). Drop that table; statements that would publish it are refused;
+  [`EXPLAIN ANALYZE CREATE TABLE AS`](../../docs/cutover.md#the-fence). Drop that table; statements that would publish it are refused;
 - `REINDEX` of the invalid index that a failed `CREATE INDEX CONCURRENTLY` left, because no replica has that index. Drop it
   and create it again;
 - a statement that fails on a replica, for example because an extension is not installed there. The stream continues, and the

@@ -213,7 +213,7 @@ the primary, and a replication slot of its own on a replica. A cutover exchanges
 |---|---|
 | Restart of the node or of PostgreSQL | The index continues. |
 | Full disk | The hasher continues in memory until its write sets are full, and then waits for space. |
-| Lost slot, a new log generation, an old disk of the node | The index continues. Verdicts are `pending` until a pass over keys and `xmin` has found the [writes of the gap](../docs/repair.md#resync). |
+| Lost slot, a new log generation, an old disk of the node | The index continues. Verdicts are `pending` until a pass over keys and `xmin` has found the [writes of the gap](../../docs/repair.md#resync). |
 | Corrupt or missing index, or a server whose history lacks the index's last transaction | The index is deleted and built again; verdicts are `pending`. No row is recopied. |
 | Failover in which the slot survives | The index continues. The promoted server is scrubbed at once, and cutover waits for that. |
 | `TRUNCATE` | The table is empty and stays verified. |

@@ -152,6 +152,6 @@ primary needs a larger pool.
 The gateway runs one event loop per core. On a host that it shares, the environment variable `GOMAXPROCS` lowers their number,
 which saves CPU time at low rates. A new CPU limit takes effect at the next start.
 
-[configuration.md](../docs/configuration.md) lists the `gateway` keys, [metrics.md](../docs/metrics.md) its metrics, and
-[benchmarks.md](../docs/benchmarks.md) the comparison with PgBouncer (`make bench-gateway`).
+[configuration.md](../../docs/configuration.md) lists the `gateway` keys, [metrics.md](../../docs/metrics.md) its metrics, and
+[benchmarks.md](../../docs/benchmarks.md) the comparison with PgBouncer (`make bench-gateway`).
 `make regress REGRESS_TEST=Gateway REGRESS_DIRECTORY=...` compares PostgreSQL's regression suite through the gateway with a direct run.

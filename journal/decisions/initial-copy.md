@@ -200,7 +200,7 @@ the source's first scrub shared it. The rest took 22 s, with the targets waiting
 | `building_indexes` | Builds the other indexes and analyzes. The log accumulates meanwhile. The first scrub runs at the same time if the tables are smaller than `max_wal_size` and `max_slot_wal_keep_size`, because its slot retains the WAL of each build. |
 | `paused` | After `lagproof pause`, once the running chunks have ended. |
 
-Reads [yield to the application](../docs/pacing.md), and `lagproof throttle --copy 50MB` takes effect inside running chunks. Rows travel as zstd-compressed `COPY` data:
+Reads [yield to the application](../../docs/pacing.md), and `lagproof throttle --copy 50MB` takes effect inside running chunks. Rows travel as zstd-compressed `COPY` data:
 binary if every column has a common built-in type, and otherwise text. If lagproof's role may, the loading sessions set `wal_init_zero = off` and `wal_compression = lz4`.
 
 A loaded row can be ahead of the log, but never behind it, because the copy applies a transaction only once the

@@ -109,7 +109,7 @@ is down, nothing is served, as nothing is acknowledged to clients.
 | No store runs | The slot retains WAL up to `max_slot_wal_keep_size`. Beyond that the slot is lost. |
 | PostgreSQL restarts, or fails over with the slot | Streaming resumes. |
 | The slot is lost | A new generation starts, and every replica resyncs: only differing rows move. |
-| The primary lacks logged transactions | See [below](../docs/change-log.md#a-primary-that-lost-transactions). |
+| The primary lacks logged transactions | See [below](../../docs/change-log.md#a-primary-that-lost-transactions). |
 
 After a takeover or restart, PostgreSQL first decodes its last 15 to 30 s of WAL again.
 

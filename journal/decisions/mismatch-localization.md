@@ -87,7 +87,7 @@ read finds corruption. What cannot be recomputed, the audit log and the evidence
 |---|---|
 | `lagproof_version` | The version of the command that signed the report. |
 | `servers` | Each copy's address, database, PostgreSQL version, system identifier and agent version. |
-| `unproved` | The settings, materialized views and other [differences](../docs/cutover.md#accepting-a-difference) that the verdict does not cover. |
+| `unproved` | The settings, materialized views and other [differences](../../docs/cutover.md#accepting-a-difference) that the verdict does not cover. |
 | `acceptances` | The names that an operator accepted, by whom and when. |
 
 A cutover's report has the last three for its source and target, as of its preparation. Any other report has them for every copy, as of

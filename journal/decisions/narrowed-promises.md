@@ -2,7 +2,7 @@
 
 A model listed 80 statements of that manual that limit a promise, and another compared each with the code and the manual.
 "Fixed" names a file of this directory, and "Issue" a script in `test/knownbugs/testdata` that shows what remains.
-"Scope" says why the statement breaks none of the [five promises](../docs/guarantees.md) and none of the requirements on a
+"Scope" says why the statement breaks none of the [five promises](../../docs/guarantees.md) and none of the requirements on a
 move: no write freeze, no false alarm from lag, no recopy after a break, no repair storm, and incremental hashing.
 The comparison added 14 scripts, each run with and without its trigger. The other results rest on reading.
 

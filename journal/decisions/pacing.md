@@ -209,7 +209,7 @@ the rate at which running reads cost about 7% of the write transactions or lengt
 The comparison needs no baseline, so it follows a workload that changes.
 The initial copy also reads fewer chunks at a time, so that a low rate does not lengthen every snapshot.
 
-The metric `lagproof_pacing_bytes_per_second` shows the rate. [Benchmarks](../docs/benchmarks.md) has the effect.
+The metric `lagproof_pacing_bytes_per_second` shows the rate. [Benchmarks](../../docs/benchmarks.md) has the effect.
 
 | To | Use |
 |---|---|

@@ -63,7 +63,7 @@ the other two query the databases again. `--json` has each condition as text in 
 `message`, `remedy` and `name` in `conditions`.
 
 - The coordinator has a quorum, and every copy is reachable, recently matched, scrubbed and within `cutover.max_lag`.
-- The target has log stores, all indexes, the primary's [schema and roles](../docs/schema-support.md#the-comparison-before-a-cutover),
+- The target has log stores, all indexes, the primary's [schema and roles](../../docs/schema-support.md#the-comparison-before-a-cutover),
   and a synchronous standby unless its site declares another `durability`.
 - No client has written to the primary without an epoch within `cutover.direct_write_window`.
 - Every gateway can log in to the target, also for its clients. Only the attempt tries that, before it pauses writes.

@@ -197,7 +197,7 @@ that write of the primary, because its inserts would duplicate their rows.
 ### Pacing
 
 After each batch, repair lets the applier run for at least half as long as it stopped it, and longer when replica lag or the primary's commit latency has risen.
-It reads 128 keys a statement, and [yields to the application](../docs/pacing.md). `pause` suspends it, and `throttle` changes its rate.
+It reads 128 keys a statement, and [yields to the application](../../docs/pacing.md). `pause` suspends it, and `throttle` changes its rate.
 
-The `repair` keys are in [configuration.md](../docs/configuration.md#tuning). `repair.max_concurrency` applies to repairs of more
+The `repair` keys are in [configuration.md](../../docs/configuration.md#tuning). `repair.max_concurrency` applies to repairs of more
 than 256 rows outside a resync. The primary's agent of the first shard enforces it, and while that is down there is no cap.

@@ -29,8 +29,8 @@ A table whose checks are all immutable is not bypassed: a failure there means di
 
 ### Diverged rows
 
-A diverged row does not stop the applier. It logs a warning and increments a [metric](../docs/metrics.md); the verifier
-names the row and [repair](../docs/repair.md) corrects it.
+A diverged row does not stop the applier. It logs a warning and increments a [metric](../../docs/metrics.md); the verifier
+names the row and [repair](../../docs/repair.md) corrects it.
 
 | Finding | Action | Reason in `lagproof.quarantine` |
 |---|---|---|
@@ -54,7 +54,7 @@ continues once the schema has been corrected.
   the limit of an entry, 2,704 bytes, it can fail on a replica only, which blocks cutover. Run `ALTER COLUMN c SET COMPRESSION pglz`
   and `UPDATE t SET c = c || ''` for those rows on the primary, and then `SELECT lagproof.retry_failed_ddl()` on each replica.
 - The copy cannot end while the key of one row with a TOAST value changes several times a second without pause.
-- A table whose constraints, indexes or domains call [user code](../docs/schema-support.md#functions-in-constraints-indexes-and-domains)
+- A table whose constraints, indexes or domains call [user code](../../docs/schema-support.md#functions-in-constraints-indexes-and-domains)
   is written as its owner, with `INSERT` instead of `COPY`. A table with an `xml` column is also written with `INSERT`.
 - `xml` travels in its output form, as in `pg_dump`, which omits a default XML declaration and the first leading newline. A cast to
   `text` shows the difference, so each such column blocks cutover until you run `lagproof accept xml:SCHEMA.TABLE.COLUMN`. In an array, domain or composite, a value with a further leading newline is a mismatch.

@@ -48,17 +48,17 @@ to the index, so the next checkpoint reports it as a mismatch. A pass resumes af
 | An unreadable page, a failed checksum or a missing TOAST chunk | `different`, for each row that cannot be read |
 
 A pass that met an unreadable page does not count towards `scrub.max_age`, and an index cannot be built over such a page.
-After the [repair](../docs/repair.md), run `scrub` for that table.
+After the [repair](../../docs/repair.md), run `scrub` for that table.
 
 ```
 lagproof scrub    # rows, indexes and standbys of every copy, now; exit 1 if damage was found
 lagproof scrub --site cloud-b --table public.shipment
 ```
 
-The continuous scrub reads as fast as [pacing](../docs/pacing.md) allows, for at most a quarter of the time, and starts a pass of a
+The continuous scrub reads as fast as [pacing](../../docs/pacing.md) allows, for at most a quarter of the time, and starts a pass of a
 table at most once per `scrub.interval`. Damage in an idle table of a few hundred megabytes is therefore reported in about a minute.
 A copy of up to 16 MiB is read at 2 MiB/s, and `scrub.rate` sets a fixed rate instead. An index build, the command, and a pass that
-a cutover needs read on `scrub.workers` connections at `scrub.foreground_rate`; see [configuration.md](../docs/configuration.md).
+a cutover needs read on `scrub.workers` connections at `scrub.foreground_rate`; see [configuration.md](../../docs/configuration.md).
 `throttle` overrides both rates, and `pause` suspends both.
 
 ### Generated columns

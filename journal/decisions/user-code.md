@@ -74,7 +74,7 @@ settings of the database and its roles, `public`, those of extensions, and up to
 - If the owner lacks a privilege on the table, its types or its functions, or is subject to `FORCE ROW LEVEL SECURITY`, the
   functions run as lagproof's role. `check` refuses such a table unless `schema.allow_privileged_functions` is set.
 - This is no sandbox, because the functions share lagproof's session. If you do not trust a table's owner with the
-  privileges of lagproof's role, migrate [without a superuser](../docs/schema-support.md#without-a-superuser).
+  privileges of lagproof's role, migrate [without a superuser](../../docs/schema-support.md#without-a-superuser).
 
 A server error that can quote a row value, such as a function's `RAISE`, appears in logs and in `status` only with its
 SQLSTATE and location. PostgreSQL's own log has the message.

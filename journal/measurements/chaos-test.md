@@ -220,7 +220,7 @@ coordinator disk. Clock jumps are tested for PostgreSQL servers only: libfaketim
 
 ### Chaos test
 
-`make chaos` checks all five promises on a [local cluster](../docs/local-cluster.md) of two shards, under seeded faults. It
+`make chaos` checks all five promises on a [local cluster](../../docs/local-cluster.md) of two shards, under seeded faults. It
 was written apart from the code under test, and uses only the binary and SQL. Four schedules run in `make test`.
 
 | Part | Content |
@@ -277,7 +277,7 @@ counted. Of the matches, 1,166 are proved only by commits that a standby lacked.
 `make chaos-measure` injects one fault at a time into a matching cluster, and removes it after 3 s; a failover lasts
 until the new standby streams. These are 6 runs on 8-core AMD EPYC virtual machines, each with a whole cluster of two
 small shards (a few MB) at 1,000 transactions/s, about 4,500 row changes/s. A rebuilt index, a resync and a new copy take
-longer with more data. The full disks are 5 separate runs, with every disk in memory. Power loss is part of the [scale test](../docs/scale-test.md).
+longer with more data. The full disks are 5 separate runs, with every disk in memory. Power loss is part of the [scale test](../../docs/scale-test.md).
 
 Times are seconds, as median (maximum). The stall is the longest time without an acknowledgement at the primary site's
 gateway, and includes the 3 s. The next match counts from the removal of the fault. That gateway has 20 client connections.
