@@ -115,6 +115,9 @@ func (p *Pipeline) Speculate(ctx context.Context, preview Preview) (err error) {
 	}
 	s.err = err
 	close(s.finished)
+	if err != nil && s.session != nil {
+		s.waitForRollback(ctx)
+	}
 	return err
 }
 

@@ -17,6 +17,8 @@ const (
 	minSpeculationIdleTimeout = time.Minute
 	// stalledLogTimeout is several checkpoint intervals.
 	stalledLogTimeout = 3 * time.Second
+	// rollbackTimeout allows for the statement that is still running when a session is closed.
+	rollbackTimeout = 30 * time.Second
 )
 
 // checkSpeculationSQL finds a backend that waits for the transaction of backend $1, and a slot that is near its limit.
@@ -53,6 +55,21 @@ func (s *speculation) monitorTransaction(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// waitForRollback waits until the backend of the closed session has ended its transaction. Otherwise the next
+// speculation of the same transaction would wait for its row locks, and reach the lock timeout.
+func (s *speculation) waitForRollback(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, rollbackTimeout)
+	defer cancel()
+	for isOpen := true; isOpen; {
+		err := s.pipeline.speculations.monitorPool.QueryRow(ctx,
+			"SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE backend_xid IS NOT NULL)",
+			s.session.conn.PgConn().PID()).Scan(&isOpen)
+		if err != nil || isOpen && host.Sleep(ctx, speculationPollInterval) != nil {
+			return
+		}
+	}
 }
 
 func (s *speculation) isIdle() bool {

@@ -218,6 +218,14 @@ func Close(connection interface{ Close(context.Context) error }) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_ = connection.Close(ctx)
+	// After a cancelled call, pgx keeps the socket open for up to 15 s. A backend that has received only a part of a
+	// message would wait for the rest, and hold its locks, until then.
+	switch closed := connection.(type) {
+	case *pgx.Conn:
+		_ = closed.PgConn().Conn().Close()
+	case *pgconn.PgConn:
+		_ = closed.Conn().Close()
+	}
 }
 
 // Querier is satisfied by *pgx.Conn, pgx.Tx and *pgxpool.Pool.
