@@ -8,12 +8,12 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | Record | Subject | State |
 |---|---|---|
 | [adoption](decisions/adoption.md) | Adopting a seeded target | |
-| [apply-without-cliffs](decisions/apply-without-cliffs.md) | Apply without cliffs | |
+| [apply-without-cliffs](decisions/apply-without-cliffs.md) | Ordering a batch's writes to avoid unique violations | Partly replaced by [batch-growth](decisions/batch-growth.md) |
 | [batch-growth](decisions/batch-growth.md) | The size of a batch during a backlog and under an old snapshot | |
 | [bottleneck-diagnosis](decisions/bottleneck-diagnosis.md) | Naming the bottleneck | |
 | [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) | The initial copy as one pipeline | Partly replaced by [relay-on-every-target](decisions/relay-on-every-target.md) |
 | [cache-warming](decisions/cache-warming.md) | Warming the target's cache | |
-| [capacity-check](decisions/capacity-check.md) | Checking connections, slots and versions | |
+| [capacity-check](decisions/capacity-check.md) | Checking connections, slots and versions | Partly reversed: `check` now makes a trial restore |
 | [capacity-verdict](decisions/capacity-verdict.md) | The capacity verdict of check | |
 | [capture-readers](decisions/capture-readers.md) | Which readers capture uses | |
 | [catalog-fingerprint](decisions/catalog-fingerprint.md) | Checking the catalog at each checkpoint | |
@@ -27,25 +27,26 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [copy-relay](decisions/copy-relay.md) | Sending bulk data out of the source site once | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
 | [copy-time-estimate](decisions/copy-time-estimate.md) | The time left of a copy | |
 | [cutover-backlog](decisions/cutover-backlog.md) | The backlog of a cutover | |
-| [cutover-protocol](decisions/cutover-protocol.md) | Cutover protocol | |
+| [cutover-hooks](decisions/cutover-hooks.md) | Where a pooler's hooks run | |
+| [cutover-protocol](decisions/cutover-protocol.md) | Switching all shards atomically in three round trips | |
+| [dashboard](decisions/dashboard.md) | Dashboard and cluster metrics | Partly replaced by [dashboard-source](decisions/dashboard-source.md) |
 | [dashboard-source](decisions/dashboard-source.md) | The dashboard asks the nodes itself | |
-| [dashboard](decisions/dashboard.md) | Dashboard and cluster metrics | |
-| [ddl-replication](decisions/ddl-replication.md) | Replicating DDL | |
-| [dense-differences](decisions/dense-differences.md) | Dense differences | |
-| [digest-index](decisions/digest-index.md) | The digest index | |
+| [ddl-replication](decisions/ddl-replication.md) | Replicating DDL | Partly replaced by [resent-rows](decisions/resent-rows.md) |
+| [dense-differences](decisions/dense-differences.md) | Reporting and repairing many differing rows by range | |
+| [digest-index](decisions/digest-index.md) | The digest index | Partly replaced by [index-concurrency](decisions/index-concurrency.md) |
 | [digest-lineage](decisions/digest-lineage.md) | Digests that survive ADD COLUMN and RENAME | |
-| [epoch-fence](decisions/epoch-fence.md) | Epoch fence | Partly replaced by [fence-shortcut](decisions/fence-shortcut.md) |
-| [fence-shortcut](decisions/fence-shortcut.md) | The fence's shortcut | |
+| [epoch-fence](decisions/epoch-fence.md) | Refusing the writes of an old epoch inside PostgreSQL | Partly replaced by [fence-shortcut](decisions/fence-shortcut.md) |
+| [fence-shortcut](decisions/fence-shortcut.md) | Reducing the fence's cost for each write | |
 | [framework-migrations](decisions/framework-migrations.md) | Schema migrations as frameworks send them | |
 | [gap-fill](decisions/gap-fill.md) | Logging the rows of a gap | |
-| [gateway-cancel](decisions/gateway-cancel.md) | Cancel requests for statements that the gateway delayed | |
+| [gateway-cancel](decisions/gateway-cancel.md) | Cancel requests for statements that the gateway delayed | Partly replaced by [gateway-commit-proof](decisions/gateway-commit-proof.md) |
 | [gateway-commit-proof](decisions/gateway-commit-proof.md) | How the gateway proves a commit | |
 | [gateway-pool-modes](decisions/gateway-pool-modes.md) | One server connection for each client | |
 | [gateway-reset](decisions/gateway-reset.md) | State that survives DISCARD ALL | Partly replaced by [gateway-transaction-mode-cost](decisions/gateway-transaction-mode-cost.md) |
 | [gateway-server-choice](decisions/gateway-server-choice.md) | Gateway: choosing the server | |
 | [gateway-session-state](decisions/gateway-session-state.md) | Gateway: session state under transaction pooling | Replaced by [gateway-pool-modes](decisions/gateway-pool-modes.md) |
 | [gateway-transaction-mode-cost](decisions/gateway-transaction-mode-cost.md) | The cost of a change of client in transaction mode | |
-| [hashing-beside-the-copy](decisions/hashing-beside-the-copy.md) | Hashing beside the initial copy | |
+| [hashing-beside-the-copy](decisions/hashing-beside-the-copy.md) | Hashing beside the initial copy | Partly replaced by [copy-on-saturated-hosts](decisions/copy-on-saturated-hosts.md) |
 | [health-check](decisions/health-check.md) | Permanent errors and /healthz | |
 | [index-build-and-slot](decisions/index-build-and-slot.md) | An index build and the replica's slot | Partly replaced by [index-builds-beside-apply](decisions/index-builds-beside-apply.md) |
 | [index-builds-beside-apply](decisions/index-builds-beside-apply.md) | Index builds beside apply | |
@@ -54,7 +55,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [initial-copy](decisions/initial-copy.md) | Merging chunks with the log during the initial copy | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
 | [lag-behind-the-primary](decisions/lag-behind-the-primary.md) | Lag includes capture | |
 | [large-transactions](decisions/large-transactions.md) | Large transactions before their commit | |
-| [limits-of-the-design](decisions/limits-of-the-design.md) | Six faults that remain by design | |
+| [limits-of-the-design](decisions/limits-of-the-design.md) | Six faults that remain by design | Partly reversed: a target that lacks the primary's data checksums now blocks a cutover |
 | [local-cluster](decisions/local-cluster.md) | The local cluster | |
 | [log-block-delay](decisions/log-block-delay.md) | How long a change waits for its block | |
 | [log-relay](decisions/log-relay.md) | Sending the log out of the primary's site once | |
@@ -62,33 +63,30 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [log-store-takeover](decisions/log-store-takeover.md) | Log store takeover without assigning a position twice | |
 | [managed-services](decisions/managed-services.md) | Managed services without access to one | |
 | [mismatch-localization](decisions/mismatch-localization.md) | Localizing a mismatch | Partly replaced by [dense-differences](decisions/dense-differences.md) |
-| [multiset-hash-trees](decisions/multiset-hash-trees.md) | Additive hash trees | |
+| [multiset-hash-trees](decisions/multiset-hash-trees.md) | Additive hash trees | Partly replaced by [subleaves](decisions/subleaves.md) |
 | [narrowed-promises](decisions/narrowed-promises.md) | Where the manual of fe3df62 narrowed a promise | |
 | [no-ddl-without-a-slot](decisions/no-ddl-without-a-slot.md) | No DDL commits without a valid slot | |
 | [node-rpc](decisions/node-rpc.md) | Calls between nodes | |
 | [older-versions](decisions/older-versions.md) | PostgreSQL 13 and 14 | |
 | [one-protocol-version](decisions/one-protocol-version.md) | One protocol version on all nodes | |
-| [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) | One rule for a gap | Partly replaced by [gap-fill](decisions/gap-fill.md) |
+| [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) | Which rows a resync may replace after a gap | Partly replaced by [gap-fill](decisions/gap-fill.md) |
+| [pacing](decisions/pacing.md) | Pacing reads by the application's latency | Partly replaced by [pacing-with-many-connections](decisions/pacing-with-many-connections.md), [pacing-and-queues](decisions/pacing-and-queues.md) |
 | [pacing-and-queues](decisions/pacing-and-queues.md) | Pacing an application whose requests queue | |
-| [pending-fences](decisions/pending-fences.md) | Starting beside long transactions | |
-| [read-ahead](decisions/read-ahead.md) | Reading pages ahead of the applier | |
-| [relay-on-every-target](decisions/relay-on-every-target.md) | Every target relays | |
-| [replica-wal-volume](decisions/replica-wal-volume.md) | The WAL that a backlog writes on a replica | |
-| [sequences-in-the-pause](decisions/sequences-in-the-pause.md) | Thousands of sequences in the pause | |
-| [staged-hold](decisions/staged-hold.md) | Holding long and overlapping transactions first | |
-| [cutover-hooks](decisions/cutover-hooks.md) | Where a pooler's hooks run | |
 | [pacing-with-many-connections](decisions/pacing-with-many-connections.md) | Pacing and polling at 9,000 connections | |
-| [pacing](decisions/pacing.md) | Pacing reads by the application's latency | Partly replaced by [pacing-with-many-connections](decisions/pacing-with-many-connections.md) |
 | [package-layers](decisions/package-layers.md) | Package layers | |
 | [parallel-decoding](decisions/parallel-decoding.md) | Decoding a replica's WAL as fast as it is written | Replaced by [capture-readers](decisions/capture-readers.md) |
-| [pipelined-apply](decisions/pipelined-apply.md) | Applying on several connections without losing the log's order | |
+| [pending-fences](decisions/pending-fences.md) | Starting beside long transactions | |
+| [pipelined-apply](decisions/pipelined-apply.md) | Applying on several connections without losing the log's order | Partly replaced by [apply-without-cliffs](decisions/apply-without-cliffs.md), [batch-growth](decisions/batch-growth.md), [replica-wal-volume](decisions/replica-wal-volume.md) |
 | [primary-continuity](decisions/primary-continuity.md) | A primary must prove that it continues the log | |
-| [primary-roll-forward](decisions/primary-roll-forward.md) | A primary that lacks logged transactions | Partly replaced by [primary-continuity](decisions/primary-continuity.md) |
+| [primary-roll-forward](decisions/primary-roll-forward.md) | A primary that lacks logged transactions | Partly replaced by [primary-continuity](decisions/primary-continuity.md), [restore-to-a-recovery-target](decisions/restore-to-a-recovery-target.md) |
 | [promotion](decisions/promotion.md) | Promotion after the loss of the primary site | |
+| [read-ahead](decisions/read-ahead.md) | Reading pages ahead of the applier | |
 | [read-only-replicas](decisions/read-only-replicas.md) | A fenced copy that reports itself as read-only | |
-| [readiness](decisions/readiness.md) | Readiness of a cutover | |
+| [readiness](decisions/readiness.md) | Readiness of a cutover | Partly replaced by [acceptance-covers-later-value](bugs/acceptance-covers-later-value.md) |
 | [reads-during-a-resync](decisions/reads-during-a-resync.md) | Reads during a resync | |
-| [repair-at-a-marker](decisions/repair-at-a-marker.md) | Repairing rows that keep changing | |
+| [relay-on-every-target](decisions/relay-on-every-target.md) | Every target relays | |
+| [repair-at-a-marker](decisions/repair-at-a-marker.md) | Repairing rows that keep changing | Partly replaced by [dense-differences](decisions/dense-differences.md) |
+| [replica-wal-volume](decisions/replica-wal-volume.md) | The WAL that a backlog writes on a replica | |
 | [resent-rows](decisions/resent-rows.md) | Rows that DDL stores without logical changes | |
 | [restore-to-a-recovery-target](decisions/restore-to-a-recovery-target.md) | A restore to a recovery target waits for the operator | |
 | [resync-evidence](decisions/resync-evidence.md) | What a resync may accept | Partly replaced by [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) |
@@ -96,25 +94,27 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [rolling-upgrade](decisions/rolling-upgrade.md) | Upgrading a running migration | Partly replaced by [one-protocol-version](decisions/one-protocol-version.md) |
 | [rows-that-a-replica-rejects](decisions/rows-that-a-replica-rejects.md) | Rows that the primary accepts and a replica rejects | |
 | [schema-comparison](decisions/schema-comparison.md) | Comparing expressions before a cutover | |
-| [schema-transfer](decisions/schema-transfer.md) | Installation and schema transfer | |
+| [schema-transfer](decisions/schema-transfer.md) | Installation and schema transfer | Partly replaced by [pending-fences](decisions/pending-fences.md), [copy-across-ddl-and-lost-snapshots](decisions/copy-across-ddl-and-lost-snapshots.md) |
 | [scrub-by-heap-page](decisions/scrub-by-heap-page.md) | The scrub reads heap pages, not key ranges | |
 | [scrub-window](decisions/scrub-window.md) | The scrub's window and the shared buffers | |
-| [server-monitor](decisions/server-monitor.md) | Server monitor | |
+| [sequences-in-the-pause](decisions/sequences-in-the-pause.md) | Thousands of sequences in the pause | |
+| [server-monitor](decisions/server-monitor.md) | Monitoring slots and durability settings continuously | |
 | [shared-write-log](decisions/shared-write-log.md) | One log of writes for all scans of a table | |
 | [slot-restart](decisions/slot-restart.md) | Restarting a replica's hasher at peak load | Partly replaced by [capture-readers](decisions/capture-readers.md) |
 | [slots-on-standbys](decisions/slots-on-standbys.md) | A failover keeps the slots | |
-| [stage-accounting](decisions/stage-accounting.md) | Stage accounting | |
+| [stage-accounting](decisions/stage-accounting.md) | Accounting for the time of each stage | |
+| [staged-hold](decisions/staged-hold.md) | Holding long and overlapping transactions first | |
 | [standby-seed](decisions/standby-seed.md) | Adopting a physical standby | |
-| [statements-without-a-trigger](decisions/statements-without-a-trigger.md) | Large objects, role changes and EXPLAIN ANALYZE pass the fence | |
+| [statements-without-a-trigger](decisions/statements-without-a-trigger.md) | Large objects, role changes and EXPLAIN ANALYZE pass the fence | Partly replaced by [undecoded-data](decisions/undecoded-data.md), [read-only-replicas](decisions/read-only-replicas.md) |
 | [stopping-sequences](decisions/stopping-sequences.md) | Stopping sequences on the old primary | Partly replaced by [sequences-in-the-pause](decisions/sequences-in-the-pause.md) |
-| [storage-evidence-for-cutover](decisions/storage-evidence-for-cutover.md) | What a cutover needs to know about the target's storage | |
-| [streamed-subtransactions](decisions/streamed-subtransactions.md) | Aborted subtransactions in streamed transactions | |
+| [storage-evidence-for-cutover](decisions/storage-evidence-for-cutover.md) | What a cutover needs to know about the target's storage | Partly replaced by [index-check-miss-rate](decisions/index-check-miss-rate.md) |
+| [streamed-subtransactions](decisions/streamed-subtransactions.md) | Aborted subtransactions in streamed transactions | Partly replaced by [large-transactions](decisions/large-transactions.md) |
 | [subleaves](decisions/subleaves.md) | Leaves that follow a table's size | |
-| [table-locks](decisions/table-locks.md) | Locking a saturated table | |
+| [table-locks](decisions/table-locks.md) | Locking a saturated table | Partly replaced by [pending-fences](decisions/pending-fences.md) |
 | [table-selection](decisions/table-selection.md) | Changing the selection during a migration | |
 | [undecoded-data](decisions/undecoded-data.md) | Large objects and unlogged tables | |
-| [user-code-check-under-locks](decisions/user-code-check-under-locks.md) | Repair checks for user code under locks | |
 | [user-code](decisions/user-code.md) | Running a table's functions | |
+| [user-code-check-under-locks](decisions/user-code-check-under-locks.md) | Repair checks for user code under locks | |
 | [validate-constraint](decisions/validate-constraint.md) | VALIDATE CONSTRAINT on a replica | |
 
 ## Measurements
@@ -124,12 +124,12 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [backlog-rate](measurements/backlog-rate.md) | What limits a backlog of one-row transactions | |
 | [baseline](measurements/baseline.md) | Baseline: v0.1.0 | |
 | [bulk-copy](measurements/bulk-copy.md) | What the copy's pipeline gained, and what is left | |
-| [fault-check-of-gap-fill-and-objects](measurements/fault-check-of-gap-fill-and-objects.md) | Gap fills, sequences, late fences, large objects and pooler hooks under load and faults | |
-| [fault-check-of-large-data-paths](measurements/fault-check-of-large-data-paths.md) | Large transactions, index builds, gaps and range repair under load and faults | |
-| [fault-check-of-the-redesigns](measurements/fault-check-of-the-redesigns.md) | The redesigned paths under load and faults | |
 | [chaos-test](measurements/chaos-test.md) | The chaos test | |
 | [complete-benchmark-run](measurements/complete-benchmark-run.md) | Running every benchmark in one command | |
 | [cost-of-the-correctness-fixes](measurements/cost-of-the-correctness-fixes.md) | What the fixes after fe3df62 cost | |
+| [fault-check-of-gap-fill-and-objects](measurements/fault-check-of-gap-fill-and-objects.md) | Gap fills, sequences, late fences, large objects and pooler hooks under load and faults | |
+| [fault-check-of-large-data-paths](measurements/fault-check-of-large-data-paths.md) | Large transactions, index builds, gaps and range repair under load and faults | |
+| [fault-check-of-the-redesigns](measurements/fault-check-of-the-redesigns.md) | The redesigned paths under load and faults | |
 | [full-size-after-the-redesigns](measurements/full-size-after-the-redesigns.md) | The full-size test after the redesigns | |
 | [gateway-throughput](measurements/gateway-throughput.md) | Gateway throughput | |
 | [many-tables](measurements/many-tables.md) | Draining thousands of tables | |

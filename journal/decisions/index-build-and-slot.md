@@ -41,7 +41,7 @@ The reader confirms only commits, and `restart_lsn` moves only to a record of th
 polls the slot, at the interval in which 4 GiB/s would fill the limit (20 ms to 5 s). From an eighth of the limit it logs a
 restart point, emits a barrier, flushes the index and confirms at once instead of at the next second.
 
-This is a race that a very small limit can still lose. Without [temporary slots](../../docs/apply.md#decoding-a-replicas-wal) the
+This is a race that a very small limit can still lose. Without [temporary slots](../../docs/change-log.md#capture) the
 restart points are the server's own, at each checkpoint and every 15 s.
 
 ## Result

@@ -80,7 +80,7 @@ ASCII travel as UTF-8.
 | Object | Behavior |
 |---|---|
 | Definitions, owners, grants and comments | As `pg_dump --schema-only` reproduces them. That puts the inherited columns of an inheritance child first, which blocks cutover until you accept it. An extension keeps its version if the target has that version. |
-| Rows of any built-in or user-defined type | Copied, streamed and verified. Generated columns are computed by each copy, and [checked against the primary](../../docs/hashing.md#generated-columns). |
+| Rows of any built-in or user-defined type | Copied, streamed and verified. Generated columns are computed by each copy, and checked against the primary. |
 | `regclass`, `regproc` and similar values | Copied by name. A value that names a temporary or dropped object, or an overloaded function in a `regproc`, is a mismatch, or delays the initial copy, until you correct it on the primary. |
 | Table without a usable key | `start` sets the replica identity to a unique index on `NOT NULL` columns, or else to `FULL`. A key is not usable if it is deferrable, has a generated column, has another collation than its column, is `WITHOUT OVERLAPS`, or includes an `hstore` or a domain over an enum. Duplicate rows are supported. |
 | Triggers, event triggers, rules and foreign keys | Present on the replicas, but they act only on the primary. |

@@ -106,5 +106,5 @@ Times are seconds, as median (range). The first verdict and the match of a new c
 | Coordinator member | 1.1 (1.0-1.1) | 0.3 (0.2-0.5) | 0.4 (0.3-0.5) | None |
 
 A replica's agent is the slowest. Its hasher reconnects to its slot, and PostgreSQL decodes the WAL again from the slot's `restart_lsn`,
-which the agent [keeps recent](../../docs/apply.md#decoding-a-replicas-wal). The first verdict can be for an older checkpoint: the replica
+which the agent [keeps recent](../../docs/change-log.md#capture). The first verdict can be for an older checkpoint: the replica
 still has to apply the backlog, so **the match of a new checkpoint took more than 5 s in two of the three runs**.
