@@ -12,7 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/definitions"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -21,7 +21,7 @@ func init() { registerCommand(newApplyDefinitionsCommand) }
 type copyDefinitions struct {
 	Shard string `json:"shard"`
 	Site  string `json:"site"`
-	schema.AppliedDefinitions
+	definitions.Applied
 }
 
 func newApplyDefinitionsCommand(options *globalOptions) *cobra.Command {
@@ -65,7 +65,7 @@ func newApplyDefinitionsCommand(options *globalOptions) *cobra.Command {
 func applyShardDefinitions(
 	ctx context.Context, session *session, state topology.State, primary config.Node,
 ) (copies []copyDefinitions, err error) {
-	tables, err := schema.UnpublishedTablesEndpoint.Call(ctx, session.client, primary, rpc.Empty{})
+	tables, err := definitions.UnpublishedTablesEndpoint.Call(ctx, session.client, primary, rpc.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func applyShardDefinitions(
 	})
 	copies = make([]copyDefinitions, len(replicas))
 	applyToReplicas := func(requiredTables []change.TableName) (missing, err error) {
-		for index, response := range schema.ApplyDefinitionsEndpoint.CallAll(ctx, session.client, replicas, requiredTables) {
+		for index, response := range definitions.ApplyEndpoint.CallAll(ctx, session.client, replicas, requiredTables) {
 			response.Response.Created = append(copies[index].Created, response.Response.Created...)
 			copies[index] = copyDefinitions{primary.Shard, response.Node.Site, response.Response}
 			for _, failure := range response.Response.Failures {
@@ -86,7 +86,7 @@ func applyShardDefinitions(
 	}
 	missing, err := applyToReplicas(tables)
 	if err == nil {
-		_, err = schema.PublishTablesEndpoint.Call(ctx, session.client, primary, tables)
+		_, err = definitions.PublishTablesEndpoint.Call(ctx, session.client, primary, tables)
 	}
 	if err == nil && missing != nil {
 		// A foreign key can need the rows of a new table.

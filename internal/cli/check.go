@@ -19,7 +19,10 @@ import (
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/repair/adopt"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/dump"
+	"lagproof.dev/lagproof/internal/schema/install"
 	"lagproof.dev/lagproof/internal/schema/preflight"
+	"lagproof.dev/lagproof/internal/schema/tablelock"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -34,8 +37,8 @@ type copyFinding struct {
 }
 
 type shardPlan struct {
-	Shard string        `json:"shard"`
-	Steps []schema.Step `json:"steps"`
+	Shard string           `json:"shard"`
+	Steps []tablelock.Step `json:"steps"`
 }
 
 type checkResult struct {
@@ -195,7 +198,7 @@ func (r *checkResult) tryRestores(ctx context.Context, session *session, isSelec
 		return
 	}
 	agents := slices.DeleteFunc(r.emptyTargets, func(node config.Node) bool { return !isSelected(r.sourceReports[node.Shard].Facts) })
-	for _, response := range schema.TrialRestoreEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
+	for _, response := range dump.TrialRestoreEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
 		r.addFindings(response.Node, response.Response...)
 		if response.Err != nil {
 			r.addFindings(response.Node, preflight.Finding{
@@ -233,7 +236,7 @@ func (r *checkResult) computeEstimate(ctx context.Context, session *session, sta
 func collectPlans(ctx context.Context, session *session, primarySite string) ([]shardPlan, error) {
 	var plans []shardPlan
 	agents := session.config.SelectNodes(config.RoleAgent, "", primarySite)
-	for _, response := range schema.PlanEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
+	for _, response := range install.PlanEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
 		if response.Err != nil {
 			return nil, withExitStatus(exitRefused, response.Err)
 		}
@@ -333,7 +336,7 @@ func (r *checkResult) printFasterMethod(output io.Writer) {
 }
 
 func (r *checkResult) printPlans(output io.Writer) {
-	fmt.Fprint(output, schema.PlanHeader)
+	fmt.Fprint(output, install.PlanHeader)
 	for _, plan := range r.Plans {
 		fmt.Fprintf(
 			output, "\n-- Shard %s at site %s\nSET lagproof.agent = on;\nSET search_path = pg_catalog, pg_temp;\n",

@@ -17,7 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/node"
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
@@ -101,12 +101,12 @@ func describeInstalledCopies(ctx context.Context, session *session, state topolo
 		return nil
 	}
 	agents := session.config.SelectNodes(config.RoleAgent, "", "")
-	results := schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{})
+	results := uninstall.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{})
 	return formatRemovalFacts(session, state, results)
 }
 
 func formatRemovalFacts(
-	session *session, state topology.State, results []rpc.Result[schema.RemovalFacts],
+	session *session, state topology.State, results []rpc.Result[uninstall.RemovalFacts],
 ) (lines []string) {
 	for _, result := range results {
 		name := result.Node.Site + "/" + result.Node.Shard

@@ -8,17 +8,17 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
 func TestRunNamesTheFlagThatRemovesEachRemainingFence(t *testing.T) {
 	t.Parallel()
-	installed := schema.RemovalFacts{Fence: &fence.State{}}
+	installed := uninstall.RemovalFacts{Fence: &fence.State{}}
 	lines := formatRemovalFacts(&session{config: &config.Config{SourceSite: "onprem"}},
 		topology.State{Phase: topology.PhaseStopped, PrimarySite: "cloud-a", Sites: []string{"cloud-a", "cloud-b"}},
-		[]rpc.Result[schema.RemovalFacts]{
+		[]rpc.Result[uninstall.RemovalFacts]{
 			{Node: config.Node{Site: "cloud-a", Shard: "0"}},
 			{Node: config.Node{Site: "cloud-a", Shard: "1"}, Response: installed},
 			{Node: config.Node{Site: "onprem", Shard: "0"}, Response: installed},

@@ -13,7 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/pg/catalog"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 // maxUnconfirmedTableBytes is the size up to which the inclusion of a table blocks its writers for a few seconds.
@@ -50,13 +50,13 @@ func (o *selectionOptions) run(command *cobra.Command, session *session) error {
 	} else if err := state.CheckChangeAllowed(); err != nil {
 		return withExitStatus(exitRefused, err)
 	}
-	request := schema.SelectionRequest{Selection: catalog.Selection{
+	request := install.SelectionRequest{Selection: catalog.Selection{
 		Exclude: session.config.Schema.Exclude, Include: session.config.Schema.Include,
 	}}
-	changes := map[string][]schema.SelectionChange{}
+	changes := map[string][]install.SelectionChange{}
 	callPrimaries := func() (err error) {
 		agents := session.config.SelectNodes(config.RoleAgent, "", state.PrimarySite)
-		for _, result := range schema.SelectionEndpoint.CallAll(ctx, session.client, agents, request) {
+		for _, result := range install.SelectionEndpoint.CallAll(ctx, session.client, agents, request) {
 			if err = errors.Join(err, result.Err); len(result.Response) > 0 {
 				changes[result.Node.Shard] = result.Response
 			}
@@ -82,7 +82,7 @@ func (o *selectionOptions) run(command *cobra.Command, session *session) error {
 	return o.printResult(command, changes, func(output io.Writer) { o.printChanges(output, changes) })
 }
 
-func (o *selectionOptions) checkTableSizes(changes map[string][]schema.SelectionChange) error {
+func (o *selectionOptions) checkTableSizes(changes map[string][]install.SelectionChange) error {
 	for shard, shardChanges := range changes {
 		for _, next := range shardChanges {
 			if !next.IsExcluded && next.SizeBytes > maxUnconfirmedTableBytes && !o.allowsLongLock {
@@ -94,7 +94,7 @@ func (o *selectionOptions) checkTableSizes(changes map[string][]schema.Selection
 	return nil
 }
 
-func (o *selectionOptions) printChanges(output io.Writer, changes map[string][]schema.SelectionChange) {
+func (o *selectionOptions) printChanges(output io.Writer, changes map[string][]install.SelectionChange) {
 	for _, shard := range slices.Sorted(maps.Keys(changes)) {
 		for _, next := range changes[shard] {
 			action := "include"

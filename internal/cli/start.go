@@ -15,7 +15,8 @@ import (
 	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -91,7 +92,7 @@ func requireInstalledPrimary(command *cobra.Command, session *session, primarySi
 	ctx, cancel := context.WithTimeout(command.Context(), installationCheckTimeout)
 	defer cancel()
 	agents := session.config.SelectNodes(config.RoleAgent, "", primarySite)
-	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
+	for _, result := range uninstall.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
 		if result.Err != nil {
 			command.PrintErrf("warning: the installation in the primary %s/%s could not be checked: %v\n",
 				primarySite, result.Node.Shard, result.Err)
@@ -106,7 +107,7 @@ func requireInstalledPrimary(command *cobra.Command, session *session, primarySi
 
 func installOnPrimary(ctx context.Context, session *session, primarySite string) (err error) {
 	agents := session.config.SelectNodes(config.RoleAgent, "", primarySite)
-	for _, result := range schema.InstallEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
+	for _, result := range install.Endpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
 		err = errors.Join(err, result.Err)
 	}
 	return err

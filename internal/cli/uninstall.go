@@ -16,7 +16,7 @@ import (
 	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/internal/verify/verdict"
 )
@@ -86,7 +86,7 @@ func newUninstallCommand(global *globalOptions) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if printsSQL {
-				_, err := io.WriteString(command.OutOrStdout(), schema.EmergencySQL)
+				_, err := io.WriteString(command.OutOrStdout(), uninstall.EmergencySQL)
 				return err
 			}
 			return options.runWithSession(command, options.runUninstall)
@@ -154,7 +154,7 @@ func (o *uninstallOptions) checkCopies(ctx context.Context, session *session) er
 	}
 	agents := session.config.SelectNodes(config.RoleAgent, "", "")
 	var refusals []error
-	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
+	for _, result := range uninstall.RemovalFactsEndpoint.CallAll(ctx, session.client, agents, rpc.Empty{}) {
 		site, err := result.Node.Site, result.Err
 		if outcome, _ := o.chooseOutcome(session, state, site); err == nil {
 			err = result.Response.CheckUninstall(o.newRequest(outcome), state, site)
@@ -189,8 +189,8 @@ func (o *uninstallOptions) checkLostSites(state topology.State) error {
 	}
 }
 
-func (o *uninstallOptions) newRequest(outcome uninstallOutcome) schema.UninstallRequest {
-	return schema.UninstallRequest{KeepsFence: outcome == outcomeLeftFenced, AllowsIncompleteCopy: o.allowsUnverified}
+func (o *uninstallOptions) newRequest(outcome uninstallOutcome) uninstall.Request {
+	return uninstall.Request{KeepsFence: outcome == outcomeLeftFenced, AllowsIncompleteCopy: o.allowsUnverified}
 }
 
 func isAgentUnreachable(err error) bool {
@@ -287,7 +287,7 @@ func (o *uninstallOptions) uninstallSite(
 ) ([]uninstalledCopy, error) {
 	expectedOutcome, unfenceFlag := o.chooseOutcome(session, state, site)
 	agents := session.config.SelectNodes(config.RoleAgent, "", site)
-	responses, errs := make([]schema.UninstallResponse, len(agents)), make([]error, len(agents))
+	responses, errs := make([]uninstall.Response, len(agents)), make([]error, len(agents))
 	var group sync.WaitGroup
 	for index, agent := range agents {
 		request := o.newRequest(expectedOutcome)
@@ -300,7 +300,7 @@ func (o *uninstallOptions) uninstallSite(
 			}
 		}
 		group.Go(func() {
-			responses[index], errs[index] = schema.UninstallEndpoint.Call(ctx, session.client, agent, request)
+			responses[index], errs[index] = uninstall.Endpoint.Call(ctx, session.client, agent, request)
 		})
 	}
 	group.Wait()

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"lagproof.dev/lagproof/internal/config"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 // installFences returns once every table of the sources has its fence. It must follow the drain of the sessions with
@@ -14,7 +14,7 @@ func (e *executor) installFences(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
 	sources := e.environment.Config.SelectNodes(config.RoleAgent, "", e.state.PrimarySite)
-	for _, result := range schema.InstallFencesEndpoint.CallAll(ctx, e.environment.Client, sources, e.request.MaxPause) {
+	for _, result := range install.FencesEndpoint.CallAll(ctx, e.environment.Client, sources, e.request.MaxPause) {
 		err = errors.Join(err, result.Err)
 	}
 	return err

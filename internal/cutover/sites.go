@@ -12,7 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/coordinator/audit"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -98,7 +98,7 @@ func (o *Operator) RetireSite(ctx context.Context, site string) (Membership, err
 
 func (o *Operator) checkQuarantines(ctx context.Context, site string) error {
 	agents := o.Config.SelectNodes(config.RoleAgent, "", site)
-	for _, result := range schema.RemovalFactsEndpoint.CallAll(ctx, o.Client, agents, rpc.Empty{}) {
+	for _, result := range uninstall.RemovalFactsEndpoint.CallAll(ctx, o.Client, agents, rpc.Empty{}) {
 		if err := cmp.Or(result.Err, result.Response.CheckQuarantine(site)); err != nil {
 			return fmt.Errorf("%s/%s: %w", site, result.Node.Shard, err)
 		}

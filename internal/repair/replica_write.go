@@ -13,8 +13,8 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 )
 
 const (
@@ -161,7 +161,7 @@ func (w replicaWrite) replaceRows(
 func (w replicaWrite) dropReleasedIndexes(ctx context.Context, transaction pgx.Tx) (hasDropped bool, err error) {
 	for _, index := range w.table.UniqueIndexes {
 		name := change.TableName{Schema: w.table.Name.Schema, Table: index.Name}
-		isDropped, err := schema.DropReleasedIndex(ctx, w.env, transaction.Conn(), name)
+		isDropped, err := reconcile.DropReleasedIndex(ctx, w.env, transaction.Conn(), name)
 		if err != nil {
 			return false, err
 		}

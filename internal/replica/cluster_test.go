@@ -22,6 +22,7 @@ import (
 	"lagproof.dev/lagproof/internal/rollforward"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/install"
 	"lagproof.dev/lagproof/internal/topology"
 	"lagproof.dev/lagproof/test/oracle"
 )
@@ -94,7 +95,7 @@ func (c *testCluster) startMigration() {
 	c.logStore, err = logstore.New(c.source.env, rollforward.New(c.source.env))
 	require.NoError(c.t, err)
 	c.stopLogStore = hosttest.Start(c.t, c.logStore.Run)
-	_, err = schema.InstallEndpoint.Call(c.t.Context(), c.source.env.Client, c.source.env.Node, rpc.Empty{})
+	_, err = install.Endpoint.Call(c.t.Context(), c.source.env.Client, c.source.env.Node, rpc.Empty{})
 	require.NoError(c.t, err)
 	c.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
 }

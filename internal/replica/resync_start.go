@@ -12,9 +12,9 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 // ResyncStartEndpoint returns where the resync of a replica began, or the zero value if it never was consistent.
@@ -100,7 +100,7 @@ func (s *Service) readResyncStart(ctx context.Context, _ rpc.Empty) (start Resyn
 		if err != nil {
 			return start, err
 		}
-		isFinished, err := schema.IsRestoreFinished(ctx, conn)
+		isFinished, err := postdata.IsFinished(ctx, conn)
 		return ResyncStart{IsSuperseded: state.Phase == fence.PhaseSuperseded, IsFirst: !isFinished}, err
 	}
 	return start, err

@@ -15,8 +15,8 @@ import (
 	"lagproof.dev/lagproof/internal/changelog"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/platform/stage"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 )
 
 const (
@@ -152,7 +152,7 @@ func (s *Service) applyLog(ctx context.Context, start control.PositionRow) error
 	options.RecompressedTokens, options.IndexBuilder = s.recompressedTokens, s.builder
 	options.OnBlocked = func(message string) { s.status.Update(func(status *Status) { status.LastError = message }) }
 	options.DropReleasedIndex = func(ctx context.Context, conn *pgx.Conn, index change.TableName) (bool, error) {
-		return schema.DropReleasedIndex(ctx, s.env, conn, index)
+		return reconcile.DropReleasedIndex(ctx, s.env, conn, index)
 	}
 	runErr := apply.Run(ctx, options, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		defer s.startSpeculating(ctx, pipeline)()

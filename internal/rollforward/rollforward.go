@@ -33,9 +33,10 @@ import (
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/access"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 )
 
 const (
@@ -98,7 +99,7 @@ func (h *Handler) Recover(ctx context.Context, request recovery.Request) error {
 		if state, err = r.holdFence(ctx); err != nil {
 			return err
 		}
-		if err := schema.RecordRestoredAccess(ctx, r.connection); err != nil {
+		if err := access.RecordRestored(ctx, r.connection); err != nil {
 			return err
 		}
 		return r.recoverPrimary(ctx, state)
@@ -205,9 +206,9 @@ func (r *attempt) requireRollForwardPermission(ctx context.Context, state fence.
 
 // restoreAccess repeats the changes of roles and database settings, which the log does not have.
 func (r *attempt) restoreAccess(ctx context.Context, state fence.State) error {
-	err := schema.RestoreAccess(ctx, r.connection, r.readReceivedAccess(ctx))
+	err := access.Restore(ctx, r.connection, r.readReceivedAccess(ctx))
 	switch {
-	case !errors.Is(err, schema.ErrAccessNotRestored):
+	case !errors.Is(err, access.ErrNotRestored):
 		return err
 	case state.Phase != phaseLossAccepted && r.env.Config.Log.OnDivergedPrimary == config.DivergedPrimaryFence:
 		return fmt.Errorf("%w; it stays fenced until you repeat them on it. To accept their loss, "+
@@ -263,7 +264,7 @@ func (r *attempt) rollForward(ctx context.Context, state fence.State) (lackedRow
 	if err != nil {
 		return true, err
 	}
-	return true, schema.RestoreClustering(ctx, r.connection, r.readReceivedClustering(ctx), fork, r.End.Position)
+	return true, reconcile.RestoreClustering(ctx, r.connection, r.readReceivedClustering(ctx), fork, r.End.Position)
 }
 
 // holdFence refuses new writes. Unlike another change of mode, it does not wait for the transactions that have
@@ -304,7 +305,7 @@ func (r *attempt) applyLog(ctx context.Context) error {
 		return err
 	}
 	err = apply.Run(ctx, apply.Options{
-		Database: r.env.GetDatabase(), Config: r.env.Config.Apply, Start: row, DropReleasedIndex: schema.DropAndRecordIndex,
+		Database: r.env.GetDatabase(), Config: r.env.Config.Apply, Start: row, DropReleasedIndex: reconcile.DropAndRecordIndex,
 	}, func(ctx context.Context, pipeline *apply.Pipeline) error {
 		if err := r.readLog(ctx, row.AppliedPosition, pipeline.Append); err != nil {
 			return err
@@ -314,7 +315,7 @@ func (r *attempt) applyLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return schema.ForgetDroppedIndexes(ctx, r.connection)
+	return reconcile.ForgetDroppedIndexes(ctx, r.connection)
 }
 
 func (r *attempt) readLog(ctx context.Context, after change.Position, handle func(*change.Transaction) error) error {

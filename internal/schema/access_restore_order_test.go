@@ -7,6 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/access"
 )
 
 func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
@@ -42,14 +43,14 @@ func TestRestoreNamesTheRoleChangesThatItCannotRepeat(t *testing.T) {
 			m.execOnSource(t, "SELECT lagproof.confirm_start();"+test.laterSQL)
 			callEndpoint(t, m.target, schema.CheckCutoverEndpoint)
 			restoreDisk()
-			received := callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
+			received := callEndpoint(t, m.target, access.ReceivedEndpoint)
 			if test.expectedCondition == "" {
 				m.execOnSource(t, "DELETE FROM lagproof.exported_access")
-				require.ErrorContains(t, schema.RestoreAccess(t.Context(), m.recordRestore(t), received), test.expectedError)
+				require.ErrorContains(t, access.Restore(t.Context(), m.recordRestore(t), received), test.expectedError)
 				return
 			}
-			err := schema.RestoreAccess(t.Context(), m.recordRestore(t), received)
-			require.ErrorIs(t, err, schema.ErrAccessNotRestored)
+			err := access.Restore(t.Context(), m.recordRestore(t), received)
+			require.ErrorIs(t, err, access.ErrNotRestored)
 			require.ErrorContains(t, err, test.expectedError)
 			m.reopenSource(t) // The operator accepts the loss.
 			require.Contains(t, listConditionNames(t, m.target), test.expectedCondition)

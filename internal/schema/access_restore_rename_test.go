@@ -7,6 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/access"
 )
 
 func TestRestoredPrimaryRepeatsTheRenamesOfItsRoles(t *testing.T) {
@@ -28,9 +29,9 @@ func TestRestoredPrimaryRepeatsTheRenamesOfItsRoles(t *testing.T) {
 	expected := pgtest.QueryValue[string](t, m.sourceServer.DSN(), describeSQL)
 	restoreDisk()
 
-	source, received := m.recordRestore(t), callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
+	source, received := m.recordRestore(t), callEndpoint(t, m.target, access.ReceivedEndpoint)
 	for range 2 {
-		require.NoError(t, schema.RestoreAccess(t.Context(), source, received))
+		require.NoError(t, access.Restore(t.Context(), source, received))
 		require.Equal(t, expected, pgtest.QueryValue[string](t, m.sourceServer.DSN(), describeSQL))
 	}
 }
@@ -60,14 +61,14 @@ func TestRestoreNamesARenameThatItCannotOrderAgainstReplayedDDL(t *testing.T) {
 			callEndpoint(t, m.target, schema.CheckCutoverEndpoint)
 			restoreDisk()
 
-			source, received := m.recordRestore(t), callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
+			source, received := m.recordRestore(t), callEndpoint(t, m.target, access.ReceivedEndpoint)
 			m.execOnSource(t, `UPDATE lagproof.fence SET mode = 'held';
 				SELECT lagproof.create_missing_role('`+test.replayedRoleName+`'); UPDATE lagproof.fence SET mode = 'open'`)
 			for range 2 {
-				if err := schema.RestoreAccess(t.Context(), source, received); test.expectedCondition == "" {
+				if err := access.Restore(t.Context(), source, received); test.expectedCondition == "" {
 					require.NoError(t, err)
 				} else {
-					require.ErrorIs(t, err, schema.ErrAccessNotRestored)
+					require.ErrorIs(t, err, access.ErrNotRestored)
 					require.ErrorContains(t, err, `the rename of role "clerk" to "depot"`)
 				}
 				require.Equal(t, test.expectedRoles, pgtest.QueryValue[string](t, m.sourceServer.DSN(), describeSQL))
@@ -92,8 +93,8 @@ func TestRestoredPrimaryRepeatsARenameAfterAnEarlierRestore(t *testing.T) {
 	callEndpoint(t, m.target, schema.CheckCutoverEndpoint)
 	restoreDisk()
 
-	source, received := m.recordRestore(t), callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
-	require.NoError(t, schema.RestoreAccess(t.Context(), source, received))
+	source, received := m.recordRestore(t), callEndpoint(t, m.target, access.ReceivedEndpoint)
+	require.NoError(t, access.Restore(t.Context(), source, received))
 	require.Equal(t, "depot",
 		pgtest.QueryValue[string](t, m.sourceServer.DSN(), "SELECT tableowner::text FROM pg_tables WHERE tablename = 'waybill'"))
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/access"
 )
 
 func TestRestoredPrimaryDoesNotRevertRoleChanges(t *testing.T) {
@@ -54,9 +54,9 @@ func TestRoleChangeAfterARestoreReachesAReplicaThatWasDown(t *testing.T) {
 	m.execOnSource(t,
 		"SELECT setval('lagproof.restore_id', 7); ALTER ROLE early LOGIN; DELETE FROM lagproof.exported_access")
 	source := pgtest.Connect(t, m.sourceServer.DSN())
-	require.NoError(t, schema.RecordRestoredAccess(t.Context(), source))
+	require.NoError(t, access.RecordRestored(t.Context(), source))
 	m.execOnSource(t, "ALTER ROLE late NOLOGIN")
-	require.NoError(t, schema.RecordRestoredAccess(t.Context(), source)) // A log store resumes the recovery.
+	require.NoError(t, access.RecordRestored(t.Context(), source)) // A log store resumes the recovery.
 	require.Equal(t, []string{"role:early:login"}, listConditionNames(t, m.target))
 	require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(),
 		"SELECT count(*) FROM pg_roles WHERE rolname IN ('early', 'late') AND rolcanlogin"))
@@ -92,7 +92,7 @@ func restoreSource(t *testing.T) (m *migration, expectedRoles string) {
 func (m *migration) recordRestore(t *testing.T) *pgx.Conn {
 	m.execOnSource(t, "SELECT setval('lagproof.restore_id', 7), setval('lagproof.accepted_epoch', 0)")
 	source := pgtest.Connect(t, m.sourceServer.DSN())
-	require.NoError(t, schema.RecordRestoredAccess(t.Context(), source))
+	require.NoError(t, access.RecordRestored(t.Context(), source))
 	return source
 }
 
@@ -108,8 +108,8 @@ func TestRestoredPrimaryRegainsItsRoleChanges(t *testing.T) {
 			m, expectedRoles := restoreSource(t)
 			source := m.recordRestore(t)
 			if isReplicaReachable {
-				received := callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
-				require.NoError(t, schema.RestoreAccess(t.Context(), source, received))
+				received := callEndpoint(t, m.target, access.ReceivedEndpoint)
+				require.NoError(t, access.Restore(t.Context(), source, received))
 				require.Equal(t, expectedRoles, pgtest.QueryValue[string](t, m.sourceServer.DSN(), describeRolesSQL))
 			}
 			m.reopenSource(t)
@@ -124,9 +124,9 @@ func TestRoleChangeBetweenARestoreAndItsFenceIsKept(t *testing.T) {
 	t.Parallel()
 	m, _ := restoreSource(t)
 	m.execOnSource(t, "ALTER ROLE untouched NOLOGIN; ALTER ROLE clerk PASSWORD 'md511111111111111111111111111111111'")
-	received := callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
+	received := callEndpoint(t, m.target, access.ReceivedEndpoint)
 	// The password has changed in both histories, and the operator keeps the primary's.
-	require.EqualError(t, schema.RestoreAccess(t.Context(), m.recordRestore(t), received), schema.ErrAccessNotRestored.Error()+
+	require.EqualError(t, access.Restore(t.Context(), m.recordRestore(t), received), access.ErrNotRestored.Error()+
 		`: PASSWORD of role "clerk" (a later record lacks this value, so it was revoked unless you set it after the restore)`)
 	m.reopenSource(t)
 	require.Equal(t, []string{"role:clerk:password"}, listConditionNames(t, m.target))
@@ -151,13 +151,13 @@ func TestRoleChangeThatCannotBeRestoredIsAnError(t *testing.T) {
 			m, _ := restoreSource(t)
 			m.execOnSource(t, test.sourceSQL)
 			pgtest.Exec(t, m.targetServer.DSN(), test.targetSQL)
-			source, received := m.recordRestore(t), callEndpoint(t, m.target, schema.ReceivedAccessEndpoint)
-			err := schema.RestoreAccess(t.Context(), source, received)
-			require.ErrorIs(t, err, schema.ErrAccessNotRestored)
+			source, received := m.recordRestore(t), callEndpoint(t, m.target, access.ReceivedEndpoint)
+			err := access.Restore(t.Context(), source, received)
+			require.ErrorIs(t, err, access.ErrNotRestored)
 			require.ErrorContains(t, err, test.expectedText)
 			m.execOnSource(t, `ALTER ROLE former NOLOGIN; REVOKE staff FROM former; ALTER ROLE clerk PASSWORD 'rotated';
 				DROP ROLE dropped`)
-			require.NoError(t, schema.RestoreAccess(t.Context(), source, received))
+			require.NoError(t, access.Restore(t.Context(), source, received))
 		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 func TestDumpWithoutSchemaLagproofRestoresAsTheManualSays(t *testing.T) {
@@ -22,7 +22,7 @@ func TestDumpWithoutSchemaLagproofRestoresAsTheManualSays(t *testing.T) {
 			CREATE TRIGGER audit BEFORE UPDATE ON invoice FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
 			CREATE PUBLICATION warehouse FOR TABLE invoice`, version)
 		expectedSchema := dumpSchema(t, m.sourceServer)
-		callEndpoint(t, m.source, schema.InstallEndpoint)
+		callEndpoint(t, m.source, install.Endpoint)
 
 		command := exec.CommandContext(t.Context(), "sh", "-ec",
 			`pg_dump --exclude-schema=lagproof -Fc -f backup.dump "$SOURCE"; `+string(commands))

@@ -11,8 +11,14 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
+	"lagproof.dev/lagproof/internal/schema/access"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/internal/agent"
+	"lagproof.dev/lagproof/internal/schema/postdata"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
+	"lagproof.dev/lagproof/internal/schema/siteencoding"
 )
 
 // refreshStatus synchronizes the roles of a replica, compares its schema with the primary's, and stores the status.
@@ -24,15 +30,15 @@ func (s *Service) refreshStatus(
 	defer s.refreshMutex.Unlock()
 	position, err := control.ReadPosition(ctx, connection)
 	if errors.Is(err, control.ErrNotInstalled) {
-		status.TargetBlockers = []string{unfinishedCopyBlocker}
+		status.TargetBlockers = []string{postdata.UnfinishedCopyBlocker}
 		return status, nil
 	} else if err != nil {
 		return status, err
 	}
-	if _, err := connection.Exec(ctx, buildOptionsSQL(s.environment.Config.Schema)); err != nil {
+	if _, err := connection.Exec(ctx, install.BuildOptionsSQL(s.environment.Config.Schema)); err != nil {
 		return status, fmt.Errorf("write lagproof.enabled_option: %w", err)
 	}
-	if _, err := connection.Exec(ctx, relinkIdentitiesSQL); err != nil {
+	if _, err := connection.Exec(ctx, install.RelinkIdentitiesSQL); err != nil {
 		return status, fmt.Errorf("write lagproof.replica_identity: %w", err)
 	}
 	// pg_upgrade to version 18 fires no event trigger.
@@ -40,17 +46,17 @@ func (s *Service) refreshStatus(
 		return status, fmt.Errorf("publish generated columns: %w", err)
 	}
 	if position.State == control.StatePrimary {
-		if err := s.replaceEmptyPublications(ctx, connection); err != nil {
+		if err := s.installer.ReplaceEmptyPublications(ctx, connection); err != nil {
 			s.environment.Logger.Warn("cannot replace a dropped publication", "error", err)
 		}
 	}
-	if err := retryUnlistedDrop(ctx, s.environment, connection); err != nil {
+	if err := reconcile.RetryUnlistedDrop(ctx, s.environment, connection); err != nil {
 		s.environment.Logger.Warn("cannot replay DROP OWNED of an older release", "error", err)
 	}
 	if status.Blockers, err = s.findBlockers(ctx, connection); err != nil {
 		return status, err
 	}
-	if status.UnfencedTables, err = listUnfencedTables(ctx, connection); err != nil {
+	if status.UnfencedTables, err = install.ListUnfencedTables(ctx, connection); err != nil {
 		return status, err
 	}
 	if err := connection.QueryRow(
@@ -58,22 +64,22 @@ func (s *Service) refreshStatus(
 	).Scan(&status.PendingStatementCount); err != nil {
 		return status, err
 	}
-	isReplica := position.State != control.StatePrimary && !s.isPrimary()
+	isReplica := position.State != control.StatePrimary && !agent.IsPrimary(s.environment)
 	if isReplica {
-		if err = s.synchronizeAccessLocked(ctx, connection, isForCutover); err == nil {
+		if err = s.roles.Synchronize(ctx, connection, isForCutover); err == nil {
 			status.TargetBlockers = s.findTargetBlockersLocked(ctx, connection, isForCutover)
-			status.Conditions, status.Warnings =
-				slices.Concat(s.accessResult.conditions, s.comparison.conditions), s.accessResult.warnings
+			roleConditions, roleWarnings := s.roles.GetDifferences()
+			status.Conditions, status.Warnings = slices.Concat(roleConditions, s.comparison.conditions), roleWarnings
 			if position.HasDeviated {
 				status.Warnings = slices.Concat(status.Warnings, describeDeviations(ctx, connection))
 			}
 			if !isForCutover {
-				err = s.synchronizeEncodings(ctx, connection)
+				err = siteencoding.Synchronize(ctx, s.environment, connection)
 			}
 		} else {
 			status.TargetBlockers = []string{fmt.Sprintf("the roles could not be synchronized: %v", err)}
 		}
-		if errors.Is(err, errPrimaryFenced) || errors.Is(err, errCopyPromoted) {
+		if errors.Is(err, access.ErrPrimaryFenced) || errors.Is(err, access.ErrCopyPromoted) {
 			// Both are ordinary during a cutover.
 			err = nil
 		}
@@ -130,19 +136,19 @@ func (s *Service) findBlockers(ctx context.Context, connection *pgx.Conn) ([]str
 
 // uncapturedTablesSQL lists the tables that have no fence and no publication, and should have. $1 is true on the primary.
 const uncapturedTablesSQL = `
-	SELECT nspname, relname, ` + isDDLCapturedSQL + ` FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+	SELECT nspname, relname, ` + install.IsDDLCapturedSQL + ` FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 	WHERE relkind = 'r' AND relpersistence = 'p' AND ` + catalog.UserSchemaCondition + `
-		AND (` + isDDLCapturedSQL + ` OR $1 AND EXISTS (SELECT FROM lagproof.log_anchor))
+		AND (` + install.IsDDLCapturedSQL + ` OR $1 AND EXISTS (SELECT FROM lagproof.log_anchor))
 		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgname = 'lagproof_fence')
 		AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = pg_class.oid)
 	ORDER BY 1, 2`
 
 func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.Conn, exclusions []string) (blockers []string, err error) {
 	remedy := "drop it there under SET lagproof.bypass_fence = on"
-	if s.isPrimary() {
+	if agent.IsPrimary(s.environment) {
 		remedy = "copy it with CREATE TABLE AS if you need its rows, and remove it with DROP TABLE IF EXISTS"
 	}
-	rows, _ := connection.Query(ctx, uncapturedTablesSQL, s.isPrimary())
+	rows, _ := connection.Query(ctx, uncapturedTablesSQL, agent.IsPrimary(s.environment))
 	var name change.TableName
 	var isCaptured bool
 	_, err = pgx.ForEachRow(rows, []any{&name.Schema, &name.Table, &isCaptured}, func() error {
@@ -166,26 +172,24 @@ func (s *Service) describeUncapturedTables(ctx context.Context, connection *pgx.
 	return blockers, err
 }
 
-const unfinishedCopyBlocker = "the initial copy, its index builds or ANALYZE have not finished"
-
 // findTargetBlockersLocked returns why this replica cannot become the primary. A failure to find out is such a reason.
 func (s *Service) findTargetBlockersLocked(ctx context.Context, connection *pgx.Conn, isForCutover bool) []string {
 	var differences, staleViews []string
-	isFinished, err := IsRestoreFinished(ctx, connection)
+	isFinished, err := postdata.IsFinished(ctx, connection)
 	if err == nil && !isFinished {
-		return []string{unfinishedCopyBlocker}
+		return []string{postdata.UnfinishedCopyBlocker}
 	}
 	if err == nil {
-		err = s.synchronizeClustering(ctx, connection)
+		err = s.reconciler.SynchronizeClustering(ctx, connection)
 	}
 	if err == nil {
-		err = s.synchronizePendingDetaches(ctx, connection)
+		err = s.reconciler.SynchronizePendingDetaches(ctx, connection)
 	}
 	if err == nil {
 		differences, err = s.compareWithPrimaryLocked(ctx, connection, isForCutover)
 	}
 	if err == nil {
-		staleViews, err = listStaleViews(ctx, connection)
+		staleViews, err = postdata.ListStaleViews(ctx, connection)
 	}
 	if err != nil {
 		return []string{fmt.Sprintf("the schema could not be compared with the primary's: %v", err)}
@@ -206,4 +210,13 @@ func truncateBlockers(blockers []string) []string {
 		return blockers
 	}
 	return append(blockers[:maxBlockerCount], fmt.Sprintf("%d more schema problems", len(blockers)-maxBlockerCount))
+}
+
+func describeMisplacedTables(ctx context.Context, connection *pgx.Conn) (blockers []string, err error) {
+	names, err := install.ListMisplacedTables(ctx, connection)
+	for _, name := range names {
+		blockers = append(blockers, "table "+name+" is not replicated, because it is in schema lagproof; "+
+			"copy it to another schema on the primary if you need its rows, and drop it")
+	}
+	return blockers, err
 }

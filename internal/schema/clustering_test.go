@@ -8,6 +8,7 @@ import (
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 )
 
 func TestRestoredPrimaryAdoptsOnlyLaterClusteredIndexes(t *testing.T) {
@@ -20,12 +21,12 @@ func TestRestoredPrimaryAdoptsOnlyLaterClusteredIndexes(t *testing.T) {
 
 	m.execOnSource(t, "CLUSTER item USING item_pkey; SELECT setval('lagproof.accepted_epoch', -1), setval('lagproof.confirmed_run', 1)")
 	callEndpoint(t, m.target, schema.CheckCutoverEndpoint)
-	received := []schema.ReceivedClustering{callEndpoint(t, m.target, schema.ReceivedClusteringEndpoint)}
+	received := []reconcile.ReceivedClustering{callEndpoint(t, m.target, reconcile.ReceivedClusteringEndpoint)}
 	connection := pgtest.Connect(t, m.sourceServer.DSN())
 	_, err := connection.Exec(t.Context(), "SET lagproof.agent = on")
 	require.NoError(t, err)
 	restoreIndex := func(fork, end change.Position) string {
-		require.NoError(t, schema.RestoreClustering(t.Context(), connection, received, fork, end))
+		require.NoError(t, reconcile.RestoreClustering(t.Context(), connection, received, fork, end))
 		return pgtest.QueryValue[string](t, m.sourceServer.DSN(), "SELECT indexrelid::regclass::text FROM pg_index WHERE indisclustered")
 	}
 	require.Equal(t, "item_pkey", restoreIndex(20, 20), "the backup may be later than the replica's indexes")

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 func TestDDLThatCannotBeTerminatedCommitsOnlyBeforeARevocation(t *testing.T) {
@@ -20,7 +20,7 @@ func TestDDLThatCannotBeTerminatedCommitsOnlyBeforeARevocation(t *testing.T) {
 			CREATE FUNCTION compute_total() RETURNS int LANGUAGE sql AS 'INSERT INTO public.audit VALUES (1) RETURNING id';
 			CREATE MATERIALIZED VIEW total AS SELECT public.compute_total() WITH NO DATA`, server, server)
 		m.Config.Shards[0].Copies["source"] = server.GetRoleDSN("migrator", "secret")
-		callEndpoint(t, m.source, schema.InstallEndpoint)
+		callEndpoint(t, m.source, install.Endpoint)
 		m.execOnSource(t, "ALTER ROLE migrator NOSUPERUSER")
 		m.execOnSource(t, "REFRESH MATERIALIZED VIEW total")
 

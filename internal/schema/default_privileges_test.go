@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 // clerkPrivilegesSQL lists what role clerk may do in schema lagproof, apart from the functions that everyone may call.
@@ -21,7 +21,7 @@ func TestDefaultPrivilegesGiveNoAccessToSchemaLagproof(t *testing.T) {
 	const defaultsSQL = `CREATE ROLE clerk; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC;
 		ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO clerk; ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO clerk`
 	m := newMigration(t, defaultsSQL)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	require.Equal(t, []string{"SELECT fence", "SELECT position"},
 		pgtest.QueryValue[[]string](t, m.sourceServer.DSN(), clerkPrivilegesSQL))
 

@@ -9,7 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/dump"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 // runAroundEachDump makes the source commit beforeSQL between the snapshot of each dump and the start of pg_dump,
@@ -32,14 +33,14 @@ func TestDumpIsDiscardedOnlyIfItsDefinitionsChanged(t *testing.T) {
 		CREATE VIEW batch AS SELECT 1 AS number; CREATE FUNCTION get_rate() RETURNS int RETURN 1;
 		-- The script must be larger than a pipe's buffer.
 		DO $$ BEGIN EXECUTE format('COMMENT ON TABLE invoice IS %L', repeat('x', 2000000)); END $$`)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	for _, sql := range []string{
 		"ALTER TABLE invoice RENAME amount TO total;",
 		"ALTER TABLE invoice RENAME total TO amount; ALTER TABLE invoice RENAME amount TO total;",
 		"ALTER VIEW batch RENAME TO current_batch;",
 	} {
 		m.runAroundEachDump(t, sql, "")
-		_, err := schema.Restore(t.Context(), m.target, nil)
+		_, err := dump.Restore(t.Context(), m.target, nil)
 		require.ErrorContains(t, err, "the schema changed while pg_dump ran", sql)
 	}
 
@@ -71,12 +72,12 @@ func TestRestoreKeepsNullableColumnsOfChildrenAndStopsSequences(t *testing.T) {
 func TestDDLWaitsForTheDumpAfterItHasInvalidatedThree(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TYPE state_0 AS ENUM ('open'); CREATE TABLE invoice (state state_0)")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	const renameSQL = `SET lock_timeout = '1s'; CREATE TEMPORARY TABLE scratch (); DROP TABLE scratch;
 		DO $$ BEGIN ALTER TYPE state_%d RENAME TO state_%d; EXCEPTION WHEN lock_not_available THEN END $$;`
 	for index := range 3 {
 		m.runAroundEachDump(t, fmt.Sprintf(renameSQL, index, index+1), "")
-		_, err := schema.Restore(t.Context(), m.target, nil)
+		_, err := dump.Restore(t.Context(), m.target, nil)
 		require.ErrorContains(t, err, "the schema changed while pg_dump ran")
 	}
 	m.runAroundEachDump(t, fmt.Sprintf(renameSQL, 3, 4), "")

@@ -9,8 +9,9 @@ import (
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgserver"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 	"lagproof.dev/lagproof/internal/schema/observable"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -53,9 +54,9 @@ func TestUninstallRemovesTheEncodingTrigger(t *testing.T) {
 		config.InitdbArguments = []string{"--encoding=WIN1252", "--locale=C"}
 	})
 	expectedDump := dumpSchema(t, m.sourceServer)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	require.Contains(t, dumpSchema(t, m.sourceServer), "lagproof_encoding AFTER INSERT OR UPDATE ON public.product")
 	m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
-	callEndpoint(t, m.source, schema.UninstallEndpoint)
+	callEndpoint(t, m.source, uninstall.Endpoint)
 	require.Equal(t, expectedDump, dumpSchema(t, m.sourceServer))
 }

@@ -13,6 +13,9 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/dump"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 // migration is a source and a target with schema services, and no log: no rows move.
@@ -71,15 +74,15 @@ func (m *migration) execOnSource(t *testing.T, sql string) {
 
 func (m *migration) restoreSchema(t *testing.T) {
 	t.Helper()
-	callEndpoint(t, m.source, schema.InstallEndpoint)
-	_, err := schema.Restore(t.Context(), m.target, nil)
+	callEndpoint(t, m.source, install.Endpoint)
+	_, err := dump.Restore(t.Context(), m.target, nil)
 	require.NoError(t, err)
 }
 
 func (m *migration) transferSchema(t *testing.T) {
 	t.Helper()
 	m.restoreSchema(t)
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 }
 
 var restrictKeyPattern = regexp.MustCompile(`(?m)^\\(un)?restrict .*`)

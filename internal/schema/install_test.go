@@ -17,7 +17,8 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -44,7 +45,7 @@ func runPsql(t *testing.T, server *pgtest.Server, script string) {
 func TestInstallationKeepsUpdatesAndDeletesWorking(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		m := newMigration(t, unusualKeysSQL, version)
-		callEndpoint(t, m.source, schema.InstallEndpoint)
+		callEndpoint(t, m.source, install.Endpoint)
 		m.execOnSource(
 			t, "CREATE TABLE dropped_key (n int PRIMARY KEY); ALTER TABLE dropped_key DROP CONSTRAINT dropped_key_pkey",
 		)
@@ -62,7 +63,7 @@ func TestInstallationKeepsUpdatesAndDeletesWorking(t *testing.T) {
 func TestInstallationCreatesTheQuarantine(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE item (n int PRIMARY KEY)")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	require.Zero(t, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "SELECT count(*) FROM lagproof.quarantine"))
 }
 
@@ -76,7 +77,7 @@ func TestInstallationYieldsToALongTransaction(t *testing.T) {
 	m.Config.Schema.LockRetryTimeout = time.Second
 	results := make(chan error, 1)
 	go func() {
-		_, err := schema.InstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
+		_, err := install.Endpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
 		results <- err
 	}()
 	// Behind a lock request without a timeout, these writes would wait for the open transaction for ever.
@@ -100,9 +101,9 @@ func TestPlanIsEquivalentToInstallationAndCanBeUndone(t *testing.T) {
 	pgtest.Exec(t, manualServer.DSN(), unusualKeysSQL)
 	originalDump := dumpSchema(t, manualServer)
 
-	steps := callEndpoint(t, m.source, schema.PlanEndpoint)
+	steps := callEndpoint(t, m.source, install.PlanEndpoint)
 	require.Equal(t, originalDump, dumpSchema(t, m.sourceServer), "planning changes nothing")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	for _, step := range steps {
 		runPsql(t, manualServer, "SET lagproof.agent = on;\n"+step.FormatScript())
 	}
@@ -113,9 +114,9 @@ func TestPlanIsEquivalentToInstallationAndCanBeUndone(t *testing.T) {
 	require.Equal(t, originalDump, dumpSchema(t, manualServer))
 }
 
-func uninstall(t *testing.T, environment *host.Environment, request schema.UninstallRequest) {
+func callUninstall(t *testing.T, environment *host.Environment, request uninstall.Request) {
 	t.Helper()
-	_, err := schema.UninstallEndpoint.Call(t.Context(), environment.Client, environment.Node, request)
+	_, err := uninstall.Endpoint.Call(t.Context(), environment.Client, environment.Node, request)
 	require.NoError(t, err)
 }
 
@@ -135,16 +136,16 @@ func TestUninstallAndEmergencySQLRestoreTheOriginalSchema(t *testing.T) {
 		}
 		m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
 
-		uninstall(t, m.target, schema.UninstallRequest{KeepsFence: true})
+		callUninstall(t, m.target, uninstall.Request{KeepsFence: true})
 		_, err := pgtest.Connect(t, m.targetServer.DSN()).Exec(t.Context(), "INSERT INTO no_key VALUES (1)")
 		require.Equal(t, pgerrcode.ReadOnlySQLTransaction, postgres.GetSQLState(err))
 
-		uninstall(t, m.target, schema.UninstallRequest{})
-		uninstall(t, m.target, schema.UninstallRequest{})
-		runPsql(t, m.sourceServer, schema.EmergencySQL)
+		callUninstall(t, m.target, uninstall.Request{})
+		callUninstall(t, m.target, uninstall.Request{})
+		runPsql(t, m.sourceServer, uninstall.EmergencySQL)
 		for _, server := range servers {
 			// The script also succeeds where lagproof has been removed.
-			runPsql(t, server, schema.EmergencySQL)
+			runPsql(t, server, uninstall.EmergencySQL)
 			require.Equal(t, originalDump, dumpSchema(t, server))
 			require.Equal(t, []string{"unrelated"},
 				pgtest.QueryValue[[]string](t, server.DSN(),
@@ -161,7 +162,7 @@ func TestUninstallRefusesAFenceThatContradictsTheTopology(t *testing.T) {
 	m.execOnSource(t, "SELECT pg_create_logical_replication_slot('lagproof_log_1', 'pgoutput')")
 	for _, state := range []string{"mode = 'replica', epoch = 2", "mode = 'open', epoch = 2", "mode = 'held', epoch = 1"} {
 		m.execOnSource(t, "SET lagproof.agent = on; UPDATE lagproof.fence SET "+state)
-		_, err := schema.UninstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, schema.UninstallRequest{})
+		_, err := uninstall.Endpoint.Call(t.Context(), m.source.Client, m.source.Node, uninstall.Request{})
 		require.ErrorContains(t, err, "contradicts the coordinator", state)
 		require.True(t, pgtest.QueryValue[bool](t, m.sourceServer.DSN(),
 			"SELECT EXISTS (SELECT FROM pg_replication_slots) AND to_regclass('lagproof.fence') IS NOT NULL"))
@@ -190,7 +191,7 @@ func TestUninstallSurvivesTheTerminationOfItsSessionWhileItDropsASlot(t *testing
 
 	result := make(chan error, 1)
 	go func() {
-		_, err := schema.UninstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, schema.UninstallRequest{})
+		_, err := uninstall.Endpoint.Call(t.Context(), m.source.Client, m.source.Node, uninstall.Request{})
 		result <- err
 	}()
 	waitUntil("SELECT count(pg_terminate_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'BackendTermination'")

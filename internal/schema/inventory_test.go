@@ -11,6 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 //go:embed testdata/expressions.sql
@@ -89,7 +90,7 @@ func TestViewThatWasComputedFromIncompleteRowsBlocksCutover(t *testing.T) {
 	m.restoreSchema(t)
 	m.replicateDDL(t, "REFRESH MATERIALIZED VIEW ratio; REFRESH MATERIALIZED VIEW emptied WITH NO DATA")
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO share VALUES (0)")
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 	blockers := callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers()
 	require.Len(t, blockers, 1)
 	require.Contains(t, blockers[0], "materialized view public.ratio has not been refreshed")

@@ -11,7 +11,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 // beginWithSnapshot returns a connection to the source in a transaction that has taken its first snapshot.
@@ -89,7 +89,7 @@ func TestDDLFailsUnderASnapshotThatPrecedesTheInstallation(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "")
 	connection := m.beginWithSnapshot(t, "REPEATABLE READ")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	_, err := connection.Exec(t.Context(), "CREATE TABLE item ()")
 	require.Equal(t, pgerrcode.SerializationFailure, postgres.GetSQLState(err))
 }
@@ -97,7 +97,7 @@ func TestDDLFailsUnderASnapshotThatPrecedesTheInstallation(t *testing.T) {
 func TestCaptureAddsNoConflictBetweenSerializableTransactions(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	connections := []*pgx.Conn{m.beginWithSnapshot(t, "SERIALIZABLE"), m.beginWithSnapshot(t, "SERIALIZABLE")}
 	for _, statement := range []string{
 		"CREATE TABLE item_%d (id int PRIMARY KEY)", "ALTER TABLE item_%d ADD note text", "COMMIT -- %d",
@@ -115,7 +115,7 @@ func TestResendingRowsWritesNoRowOfThePrimary(t *testing.T) {
 		CREATE FUNCTION is_positive(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 > 0; END';
 		CREATE ROLE clerk; ALTER TABLE payment OWNER TO clerk, ADD CHECK (is_positive(amount)) NOT VALID;
 		ALTER TABLE payment ADD CHECK (amount > 0) NOT VALID`, pgtest.WithSetting("max_prepared_transactions", "1"))
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	connection := pgtest.Connect(t, m.sourceServer.DSN())
 	_, err := connection.Exec(t.Context(),
 		"BEGIN; ALTER TABLE payment ADD token uuid DEFAULT gen_random_uuid(); CREATE TABLE archive AS TABLE payment")

@@ -10,7 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 func TestLookupByKeyNeedsNoPrivilegeOnADomainsFunction(t *testing.T) {
@@ -24,7 +24,7 @@ func TestLookupByKeyNeedsNoPrivilegeOnADomainsFunction(t *testing.T) {
 				PRIMARY KEY (id, origin, sender, stops, weight));
 			INSERT INTO parcel VALUES (1, 'de', 'Ann', '{1,2}', 5), (1, 'dk', 'Ann', '{1,2}', 5);
 			ALTER TABLE parcel OWNER TO depot`, version)
-		callEndpoint(t, m.source, schema.InstallEndpoint)
+		callEndpoint(t, m.source, install.Endpoint)
 		m.execOnSource(t, "REVOKE EXECUTE ON FUNCTION is_code FROM PUBLIC")
 		connection, err := postgres.Connect(t.Context(), m.source.GetDatabase(), "scrub")
 		require.NoError(t, err)

@@ -8,7 +8,9 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/adoption"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 // These tests cover state that the application can observe and that pg_dump or the role synchronization omits.
@@ -89,15 +91,15 @@ func TestRoleThatOnlyAPhysicalSeedHasIsNamed(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE invoice ()")
 	pgtest.Exec(t, m.targetServer.DSN(), "CREATE TABLE invoice (); CREATE ROLE former_administrator LOGIN SUPERUSER")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	connection, err := postgres.Connect(t.Context(), m.target.GetDatabase(), "test")
 	require.NoError(t, err)
 	defer postgres.Close(connection)
 	require.NoError(t, pgx.BeginFunc(t.Context(), connection, func(transaction pgx.Tx) error {
-		_, err := schema.Adopt(t.Context(), m.target, transaction, schema.Adoption{IsPhysical: true})
+		_, err := adoption.Adopt(t.Context(), m.target, transaction, adoption.Seed{IsPhysical: true})
 		return err
 	}))
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 	require.Contains(t, listConditionNames(t, m.target), "role:former_administrator")
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 )
 
 func TestRemovalFactsShowAnEmergencySQLThatLeftTheSchema(t *testing.T) {
@@ -17,17 +17,17 @@ func TestRemovalFactsShowAnEmergencySQLThatLeftTheSchema(t *testing.T) {
 	m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY)")
 	m.transferSchema(t)
 	for _, environment := range m.Environments {
-		facts := callEndpoint(t, environment, schema.RemovalFactsEndpoint)
+		facts := callEndpoint(t, environment, uninstall.RemovalFactsEndpoint)
 		require.False(t, facts.LacksFence || facts.LacksPublication)
 	}
 
 	dsn := m.sourceServer.DSN()
 	pgtest.Exec(t, dsn, "CREATE VIEW replication_state AS SELECT applied_position FROM lagproof.position")
 	psql := exec.CommandContext(t.Context(), filepath.Join(m.sourceServer.Config().BinDirectory, "psql"), "-X", dsn)
-	psql.Stdin = strings.NewReader(schema.EmergencySQL)
+	psql.Stdin = strings.NewReader(uninstall.EmergencySQL)
 	output, _ := psql.CombinedOutput()
 	require.Contains(t, string(output), "schema lagproof stays")
-	facts := callEndpoint(t, m.source, schema.RemovalFactsEndpoint)
+	facts := callEndpoint(t, m.source, uninstall.RemovalFactsEndpoint)
 	require.True(t, facts.LacksPublication)
 	require.True(t, facts.LacksFence)
 }

@@ -9,6 +9,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 func TestInstallationDefersTheFenceBehindALongTransaction(t *testing.T) {
@@ -28,13 +29,13 @@ func TestInstallationDefersTheFenceBehindALongTransaction(t *testing.T) {
 	// DDL that does not wait for writers must not wait for the fence's lock either.
 	m.execOnSource(t, "SET lock_timeout = '20s'; ALTER TABLE busy_1 SET (fillfactor = 90); ALTER TABLE busy_1 RESET (fillfactor)")
 
-	_, err = schema.InstallFencesEndpoint.Call(t.Context(), m.source.Client, m.source.Node, time.Second)
+	_, err = install.FencesEndpoint.Call(t.Context(), m.source.Client, m.source.Node, time.Second)
 	require.Equal(t, rpc.CodeRefused, rpc.GetCode(err))
 	require.ErrorContains(t, err, "the fence of public.busy, public.busy_1 cannot be created")
 
 	_, err = writer.Exec(t.Context(), "COMMIT")
 	require.NoError(t, err)
-	callEndpoint(t, m.source, schema.InstallFencesEndpoint)
+	callEndpoint(t, m.source, install.FencesEndpoint)
 	require.Empty(t, callEndpoint(t, m.source, schema.CheckCutoverEndpoint).UnfencedTables)
 	m.requireEqualSchemas(t)
 }
@@ -54,6 +55,6 @@ func TestInstallationCancelsAVacuumThatPreventsWraparound(t *testing.T) {
 			WHERE relation = 'item'::regclass AND query LIKE 'autovacuum: %public.item (to prevent wraparound)')`)
 	}, time.Minute, 50*time.Millisecond)
 
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	require.Empty(t, callEndpoint(t, m.source, schema.CheckCutoverEndpoint).UnfencedTables)
 }

@@ -10,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 func TestDropOfLagproofsPublicationIsRefused(t *testing.T) {
@@ -42,7 +43,7 @@ func TestDropOfLagproofsPublicationIsRefused(t *testing.T) {
 func TestOnlyAnEmptyPublicationIsReplacedWithoutEventTriggers(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY); CREATE TABLE event (day int) PARTITION BY LIST (day)")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	requirePublicationCount := func(expected int, sql string) {
 		t.Helper()
 		m.execOnSource(t, "SET lagproof.agent = on; "+sql)

@@ -12,7 +12,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 // The planner evaluates record_role, because it is immutable and has no argument.
@@ -79,7 +79,7 @@ func TestStandbyReplaysNewCodeOnlyAfterItsReads(t *testing.T) {
 			IF current_user <> 'depot' THEN RAISE 'the function runs as %', current_user; END IF;
 			RETURN 1;
 		END $$`)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	standby := m.sourceServer.StartStandby(t)
 	connection, owner := pgtest.Connect(t, standby.DSN()), pgtest.Connect(t, m.sourceServer.DSN())
 	mustExecute(t, owner, "SET ROLE depot")

@@ -7,7 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -20,7 +20,7 @@ func TestIndexWithADuplicateIsRecordedDuringAPromotion(t *testing.T) {
 	require.NoError(t, err)
 	defer postgres.Close(connection)
 	dropIndex := func(name string) bool {
-		isDropped, err := schema.DropReleasedIndex(
+		isDropped, err := reconcile.DropReleasedIndex(
 			t.Context(), m.target, connection, change.TableName{Schema: "public", Table: name})
 		require.NoError(t, err)
 		return isDropped

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 func TestRestoredDumpOfAnUnfinishedCopyKeepsItsPinsAndDeferredObjects(t *testing.T) {
@@ -28,7 +28,7 @@ func TestRestoredDumpOfAnUnfinishedCopyKeepsItsPinsAndDeferredObjects(t *testing
 	require.NoError(t, err)
 	runPsql(t, m.targetServer, "\\connect template1\n"+string(dump))
 
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 	require.Empty(t, listConditionNames(t, m.target))
 	require.Equal(t, []int{2, 1, 1}, pgtest.QueryValue[[]int](t, dsn, `SELECT ARRAY[
 		(SELECT count(*) FROM pg_indexes WHERE tablename = 'Invoice.1'),

@@ -12,7 +12,10 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/adoption"
+	"lagproof.dev/lagproof/internal/schema/install"
 	"lagproof.dev/lagproof/internal/schema/preflight"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -30,8 +33,8 @@ func TestRemovalKeepsTheIdentityThatAnotherPublicationNeeds(t *testing.T) {
 			CREATE PUBLICATION warehouse FOR TABLE rate, reading WITH (publish_via_partition_root)`)
 	}
 	m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
-	uninstall(t, m.source, schema.UninstallRequest{})
-	runPsql(t, m.targetServer, schema.EmergencySQL)
+	callUninstall(t, m.source, uninstall.Request{})
+	runPsql(t, m.targetServer, uninstall.EmergencySQL)
 	for _, server := range servers {
 		pgtest.Exec(t, server.DSN(), "UPDATE rate SET amount = 1; DELETE FROM reading")
 		require.Equal(t, "d", pgtest.QueryValue[string](t, server.DSN(),
@@ -44,16 +47,16 @@ func TestRemovalKeepsLostChangesAndTheFenceOfAnIncompleteCopy(t *testing.T) {
 	m := newMigration(t, "CREATE TABLE item (id int PRIMARY KEY)")
 	m.restoreSchema(t)
 	m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
-	uninstall(t, m.target, schema.UninstallRequest{KeepsFence: true})
-	_, err := schema.UninstallEndpoint.Call(t.Context(), m.target.Client, m.target.Node, schema.UninstallRequest{})
+	callUninstall(t, m.target, uninstall.Request{KeepsFence: true})
+	_, err := uninstall.Endpoint.Call(t.Context(), m.target.Client, m.target.Node, uninstall.Request{})
 	require.ErrorContains(t, err, "initial copy or resync has not finished")
 
 	dsn := m.targetServer.DSN()
 	pgtest.Exec(t, dsn, lostChangeSQL)
-	_, err = schema.UninstallEndpoint.Call(t.Context(), m.target.Client, m.target.Node,
-		schema.UninstallRequest{AllowsIncompleteCopy: true})
+	_, err = uninstall.Endpoint.Call(t.Context(), m.target.Client, m.target.Node,
+		uninstall.Request{AllowsIncompleteCopy: true})
 	require.ErrorContains(t, err, "1 changes that a promotion or a restore left out")
-	runPsql(t, m.targetServer, schema.EmergencySQL)
+	runPsql(t, m.targetServer, uninstall.EmergencySQL)
 	keptTable := pgtest.QueryValue[string](t, dsn,
 		"SELECT string_agg(oid::regclass::text, ', ') FROM pg_class WHERE relname IN ('lost_change', 'quarantine')")
 	require.Regexp(t, `^\w+\.lost_change$`, keptTable)
@@ -63,7 +66,7 @@ func TestRemovalKeepsLostChangesAndTheFenceOfAnIncompleteCopy(t *testing.T) {
 func TestEmergencySQLRestoresTheIdentitiesOfARestoredDump(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE draft (id serial, body text); CREATE TABLE event (id int); CREATE TABLE trace (id int)")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	callEndpoint(t, m.source, schema.CheckCutoverEndpoint)
 	m.execOnSource(t, "ALTER TABLE draft RENAME TO note")
 	callEndpoint(t, m.source, schema.CheckCutoverEndpoint)
@@ -71,7 +74,7 @@ func TestEmergencySQLRestoresTheIdentitiesOfARestoredDump(t *testing.T) {
 		"--exclude-table=trace", "--dbname", m.sourceServer.DSN()).Output()
 	require.NoError(t, err)
 	runPsql(t, m.targetServer, string(dump))
-	runPsql(t, m.targetServer, schema.EmergencySQL)
+	runPsql(t, m.targetServer, uninstall.EmergencySQL)
 	require.Equal(t, "dd", pgtest.QueryValue[string](t, m.targetServer.DSN(),
 		"SELECT string_agg(relreplident::text, '') FROM pg_class WHERE relname IN ('note', 'event')"))
 }
@@ -102,7 +105,7 @@ func TestAdoptionKeepsLostChangesAndRefusesUnmanagedTables(t *testing.T) {
 	defer postgres.Close(connection)
 	listErrors := func() (messages []string) {
 		require.NoError(t, pgx.BeginFunc(t.Context(), connection, func(transaction pgx.Tx) error {
-			findings, err := schema.Adopt(t.Context(), m.target, transaction, schema.Adoption{})
+			findings, err := adoption.Adopt(t.Context(), m.target, transaction, adoption.Seed{})
 			for _, finding := range findings {
 				if finding.Severity == preflight.SeverityError {
 					messages = append(messages, finding.Object+" "+finding.Problem)
@@ -121,7 +124,7 @@ func TestAdoptionKeepsLostChangesAndRefusesUnmanagedTables(t *testing.T) {
 	require.Equal(t, "only copy", pgtest.QueryValue[string](t, dsn,
 		"SELECT content FROM lagproof.lost_change JOIN lagproof.lost_epoch USING (epoch)"))
 
-	runPsql(t, m.targetServer, schema.EmergencySQL)
+	runPsql(t, m.targetServer, uninstall.EmergencySQL)
 	pgtest.Exec(t, dsn, `ALTER TABLE invoice SET UNLOGGED; INSERT INTO token VALUES (1); ALTER SEQUENCE receipt CACHE 5;
 		DO $$ BEGIN EXECUTE (SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname ~ '^quarantine'); END $$`)
 	require.Regexp(t, `^\[sequence public.receipt has .* table public.invoice is unlogged [^.]* table public.token is in schema.exclude [^.]*\]$`,

@@ -10,6 +10,8 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 func TestSuperusersEnumLabelIsReplayedWithoutASuperuser(t *testing.T) {
@@ -46,7 +48,7 @@ func TestDeferredForeignKeyPrecedesTheStatementsThatWouldInvalidateIt(t *testing
 	require.Equal(t, "1", m.queryTarget(t, "SELECT count(*)::text FROM stock"), "an unaffected table keeps its rows")
 	m.execOnTarget(t, `INSERT INTO vendor VALUES (1); INSERT INTO carrier VALUES (1); INSERT INTO zone VALUES (1);
 		INSERT INTO unit VALUES (1)`)
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 	m.requireEqualSchemas(t)
 }
 
@@ -215,7 +217,7 @@ func TestTableOfATransactionThatSpansTheInstallationCanBeIndexed(t *testing.T) {
 	require.NoError(t, err)
 	installErrors := make(chan error, 1)
 	go func() {
-		_, err := schema.InstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
+		_, err := install.Endpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
 		installErrors <- err
 	}()
 	require.Eventually(t, func() bool {

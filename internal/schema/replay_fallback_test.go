@@ -10,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 func TestStatementsThatCannotBeReplayedVerbatim(t *testing.T) {
@@ -118,7 +119,7 @@ func TestViolatedCheckIsNotMarkedValidated(t *testing.T) {
 	)
 	m.restoreSchema(t)
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO offer VALUES ('2000-01-01')")
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 	require.Equal(t, "expired false, held true", pgtest.QueryValue[string](t, m.targetServer.DSN(),
 		"SELECT string_agg(conname || ' ' || convalidated, ', ' ORDER BY conname) FROM pg_constraint WHERE conrelid "+
 			"= 'offer'::regclass"))

@@ -8,6 +8,8 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -102,7 +104,7 @@ func TestColumnChangeWaitsForTheWritersOfItsRowType(t *testing.T) {
 	m := newMigration(t, `CREATE DOMAIN weight AS int; CREATE TABLE parent (id int, note text, weight weight);
 		CREATE TABLE booking () INHERITS (parent); CREATE VIEW summary AS SELECT 1 AS total; CREATE TABLE unrelated ();
 		CREATE TABLE history (previous booking[], summary summary)`)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "BEGIN; INSERT INTO history DEFAULT VALUES")
 	require.NoError(t, err)
 	for _, statement := range []string{
@@ -155,10 +157,10 @@ func TestApplicationTablesStayOutOfSchemaLagproof(t *testing.T) {
 	m.execOnSource(t, "SET lagproof.agent = on; CREATE TABLE lagproof.archive AS SELECT 1 AS id")
 	require.Contains(t, callEndpoint(t, m.source, schema.CheckCutoverEndpoint).ListBlockers()[0], "table lagproof.archive")
 	m.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseStopped })
-	_, err := schema.UninstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, schema.UninstallRequest{})
+	_, err := uninstall.Endpoint.Call(t.Context(), m.source.Client, m.source.Node, uninstall.Request{})
 	require.ErrorContains(t, err, "would drop table lagproof.archive")
 	m.execOnSource(t, "CREATE SCHEMA kept; CREATE TABLE kept.archive AS TABLE lagproof.archive; DROP TABLE lagproof.archive")
-	callEndpoint(t, m.source, schema.UninstallEndpoint)
+	callEndpoint(t, m.source, uninstall.Endpoint)
 	require.Equal(t, 1, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "TABLE kept.archive"))
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 func TestDDLOnAParentReachesTheDeferredObjectsOfItsChildren(t *testing.T) {
@@ -18,6 +18,6 @@ func TestDDLOnAParentReachesTheDeferredObjectsOfItsChildren(t *testing.T) {
 	m.restoreSchema(t)
 	m.replicateDDL(t, "ALTER TABLE invoice RENAME amount TO total; ALTER TABLE invoice DROP note; "+
 		"DROP TABLE parcel CASCADE; ALTER TABLE invoice ADD CONSTRAINT positive CHECK (total > 0)")
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 	m.requireEqualSchemas(t)
 }

@@ -12,9 +12,9 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/schema/fence"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 )
 
 func (m *migration) execAsTargetAgent(t *testing.T, sql string) {
@@ -153,7 +153,7 @@ func TestEmergencySQLResumesTheSequencesOfARestoredDumpOfAReplica(t *testing.T) 
 		return string(output)
 	}
 	runProgram("psql", restored, runProgram("pg_dump", m.targetServer, ""))
-	runProgram("psql", restored, schema.EmergencySQL)
+	runProgram("psql", restored, uninstall.EmergencySQL)
 	require.Equal(t, []int{41, 6},
 		pgtest.QueryValue[[]int](t, restored.DSN(), "SELECT ARRAY[nextval('item_id_seq'), nextval('cycling')]"))
 }

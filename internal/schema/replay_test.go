@@ -12,17 +12,20 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/postdata"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 )
 
 //go:embed testdata/changes.sql
 var sampleChangesSQL string
 
 func (m *migration) replayHistory(t *testing.T) error {
-	history, err := schema.FetchHistory(t.Context(), m.target)
+	history, err := reconcile.FetchHistory(t.Context(), m.target)
 	if err != nil {
 		return err
 	}
-	return schema.ReplayHistory(t.Context(), m.target, history)
+	return reconcile.ReplayHistory(t.Context(), m.target, history)
 }
 
 func (m *migration) replicateDDL(t *testing.T, script string) {
@@ -42,18 +45,18 @@ func TestDDLIsReplayedAfterTheCopy(t *testing.T) {
 		require.Equal(t, "d f", pgtest.QueryValue[string](t, m.sourceServer.DSN(),
 			"SELECT string_agg(relreplident::text, ' ' ORDER BY relname) FROM pg_class WHERE relname IN "+
 				"('größe;', 'tag')"))
-		require.Len(t, callEndpoint(t, m.source, schema.PlanEndpoint), 3, "no table is left unfenced or unpublished")
+		require.Len(t, callEndpoint(t, m.source, install.PlanEndpoint), 3, "no table is left unfenced or unpublished")
 	})
 }
 
 func TestDDLIsReplayedDuringTheCopy(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		m := newMigration(t, sampleSchemaSQL, version)
-		callEndpoint(t, m.source, schema.InstallEndpoint)
+		callEndpoint(t, m.source, install.Endpoint)
 		m.execOnSource(t, "CREATE TABLE already_in_the_dump ()")
 		m.restoreSchema(t)
 		m.replicateDDL(t, sampleChangesSQL)
-		require.NoError(t, schema.Finish(t.Context(), m.target))
+		require.NoError(t, postdata.Finish(t.Context(), m.target))
 		m.requireEqualSchemas(t)
 	})
 }
@@ -67,7 +70,7 @@ func TestConstraintsThatIncompleteRowsViolateAreAddedAfterTheCopy(t *testing.T) 
 		ALTER TABLE child ADD CONSTRAINT dropped FOREIGN KEY (parent_id) REFERENCES parent;
 		ALTER TABLE child DROP CONSTRAINT IF EXISTS dropped`)
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO parent VALUES (1)")
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 	m.requireEqualSchemas(t)
 }
 
@@ -116,7 +119,7 @@ func TestRewriteWithTemporaryObjects(t *testing.T) {
 func TestRewriteWithASessionDependentValueResendsTheRows(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE item (id int, age int)")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	m.execOnSource(t, `ALTER TABLE item ALTER id TYPE bigint USING txid_current(); ALTER TABLE item ALTER id TYPE text USING session_user;
 		ALTER TABLE item ALTER id TYPE interval USING age(id::date); ALTER TABLE item ALTER age TYPE bigint USING age;
 		ALTER TABLE item ALTER age TYPE text USING inet_server_port(); ALTER TABLE item ALTER age TYPE numeric(10, 2) USING age::numeric`)
@@ -172,7 +175,7 @@ func TestOpenTransactionsCreateTablesConcurrently(t *testing.T) {
 	m.execOnSource(t, "SET lock_timeout = '10s'; CREATE TABLE second AS SELECT 1 AS n")
 	_, err = first.Exec(t.Context(), "COMMIT")
 	require.NoError(t, err)
-	require.Len(t, callEndpoint(t, m.source, schema.PlanEndpoint), 3, "both tables are fenced and published")
+	require.Len(t, callEndpoint(t, m.source, install.PlanEndpoint), 3, "both tables are fenced and published")
 }
 
 func TestReplayedCodeKeepsThePrivilegesOfItsAuthor(t *testing.T) {
@@ -197,7 +200,7 @@ func TestDDLIsCapturedOnAPromotedStandby(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "")
 	standby := m.sourceServer.StartStandby(t)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	m.sourceServer.FailOver(t, standby)
 	pgtest.Exec(t, standby.DSN(), "SELECT lagproof.confirm_start()")
 	pgtest.Exec(t, standby.DSN(), "CREATE TABLE a (); CREATE TABLE b ()")
@@ -207,7 +210,7 @@ func TestDDLIsCapturedOnAPromotedStandby(t *testing.T) {
 func TestCaptureKeepsTheSessionsLastSequenceValue(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE SEQUENCE counter START 41")
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	m.execOnSource(t, "SELECT nextval('counter'); CREATE TABLE result (n int); INSERT INTO result VALUES (lastval())")
 	require.Equal(t, 41, pgtest.QueryValue[int](t, m.sourceServer.DSN(), "TABLE result"))
 }
@@ -297,7 +300,7 @@ func TestRewriteSendsNoRowsToTheApplicationsPublication(t *testing.T) {
 	m := newMigration(t, `CREATE TABLE shared (id int PRIMARY KEY); CREATE TABLE private (id int PRIMARY KEY);
 		INSERT INTO shared VALUES (1); INSERT INTO private VALUES (1);
 		CREATE PUBLICATION warehouse FOR TABLE shared WITH (publish = 'insert, update')`)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	m.execOnSource(t, "SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')")
 	m.execOnSource(
 		t,
@@ -315,7 +318,7 @@ func TestRenameWaitsForTheWritersOfDependentTables(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, `CREATE TYPE colour AS ENUM ('red'); CREATE TYPE paint AS (colours colour[]); CREATE DOMAIN coat AS paint;
 		CREATE SCHEMA shop; CREATE TABLE shop.wall (coat coat); CREATE TYPE unrelated AS ENUM ('a')`)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	_, err := pgtest.Connect(t, m.sourceServer.DSN()).Exec(t.Context(), "BEGIN; INSERT INTO shop.wall DEFAULT VALUES")
 	require.NoError(t, err)
 	for _, statement := range []string{
@@ -334,7 +337,7 @@ func TestRenameWaitsForTheWritersOfDependentTables(t *testing.T) {
 func TestCaptureIsSilentWithoutStandardConformingStrings(t *testing.T) {
 	t.Parallel()
 	m := newMigration(t, "CREATE TABLE item ()", pgtest.WithSetting("standard_conforming_strings", "off"))
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	config, err := pgconn.ParseConfig(m.sourceServer.DSN())
 	require.NoError(t, err)
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { t.Error(notice.Message) }

@@ -1,10 +1,9 @@
-// Package schema installs lagproof's objects in each database, and moves the application's
-// definitions, roles and grants from the primary to the targets.
+// Package schema is the agent's service for its database's schema. It starts the packages below it, each of which
+// has one job, and keeps the Status that says whether the schema permits a cutover.
 package schema
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,14 +11,23 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/change"
-	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/readiness"
+	"lagproof.dev/lagproof/internal/schema/access"
+	"lagproof.dev/lagproof/internal/schema/adoption"
 	"lagproof.dev/lagproof/internal/schema/control"
-	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/definitions"
+	"lagproof.dev/lagproof/internal/schema/dump"
+	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/internal/agent"
+	"lagproof.dev/lagproof/internal/schema/inventory"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 	"lagproof.dev/lagproof/internal/schema/preflight"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
+	"lagproof.dev/lagproof/internal/schema/siteencoding"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
+	"lagproof.dev/lagproof/internal/schema/upgrade"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -27,20 +35,8 @@ import (
 const (
 	// CheckEndpoint inspects the agent's database and changes nothing.
 	CheckEndpoint rpc.Endpoint[CheckRequest, preflight.Report] = "/schema/check"
-	// PlanEndpoint returns the steps that InstallEndpoint would run.
-	PlanEndpoint rpc.Endpoint[rpc.Empty, []Step] = "/schema/plan"
-	// InstallEndpoint prepares the primary for capture. It is idempotent.
-	InstallEndpoint rpc.Endpoint[rpc.Empty, rpc.Empty] = "/schema/install"
-	// UninstallEndpoint removes lagproof's objects once the migration is in topology.PhaseStopped.
-	UninstallEndpoint rpc.Endpoint[UninstallRequest, UninstallResponse] = "/schema/uninstall"
 	// CheckCutoverEndpoint refreshes the Status and returns it.
 	CheckCutoverEndpoint rpc.Endpoint[rpc.Empty, Status] = "/schema/check-cutover"
-
-	dumpEndpoint             rpc.Endpoint[rpc.Empty, dump]             = "/schema/dump"
-	accessEndpoint           rpc.Endpoint[rpc.Empty, access]           = "/schema/access"
-	inventoryEndpoint        rpc.Endpoint[inventoryRequest, inventory] = "/schema/inventory"
-	clusteredIndexesEndpoint rpc.Endpoint[rpc.Empty, []string]         = "/schema/clustered-indexes"
-	historyEndpoint          rpc.Endpoint[rpc.Empty, [][]byte]         = "/schema/history"
 )
 
 const (
@@ -72,7 +68,7 @@ type Status struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// UnfencedTables are those whose fence is pending. A cutover must create it first.
 	UnfencedTables []string `json:"unfenced_tables,omitempty"`
-	// PendingStatementCount is the number of index and constraint statements left for Finish.
+	// PendingStatementCount is the number of index and constraint statements left for postdata.Finish.
 	PendingStatementCount int    `json:"pending_statement_count"`
 	LastError             string `json:"last_error,omitempty"`
 }
@@ -93,56 +89,42 @@ type storedStatus struct {
 type Service struct {
 	environment *host.Environment
 	status      host.Watched[storedStatus]
-	upgrader    *upgrader
-	// clusteringPosition is ReceivedClustering.SynchronizedPosition.
-	clusteringPosition host.Watched[change.Position]
-	// installMutex serializes installation and removal.
-	installMutex sync.Mutex
+	upgrader    *upgrade.Upgrader
+	installer   *install.Installer
+	reconciler  *reconcile.Reconciler
 
 	// refreshMutex serializes refreshStatus and guards the fields below.
 	refreshMutex sync.Mutex
-	accessResult accessResult
+	roles        *access.Synchronizer
 	comparison   comparison
 	// equalDefinitions lets the comparison of a large schema continue where a timeout interrupted it.
-	equalDefinitions definitionCache
+	equalDefinitions inventory.DefinitionCache
 }
 
 // New registers the endpoints.
 func New(environment *host.Environment) (*Service, error) {
-	s := &Service{environment: environment, equalDefinitions: definitionCache{}}
-	s.upgrader = &upgrader{environment: environment}
-	environment.PrepareConnection = s.upgrader.upgradeIfOutdated
+	var installMutex sync.Mutex
+	s := &Service{
+		environment:      environment,
+		upgrader:         upgrade.New(environment),
+		installer:        install.New(environment, &installMutex),
+		reconciler:       reconcile.New(environment),
+		roles:            access.New(environment),
+		equalDefinitions: inventory.DefinitionCache{},
+	}
 	CheckEndpoint.Handle(environment.Server, s.inspectDatabase)
-	handle(s, PlanEndpoint, s.buildPlan)
-	handle(s, InstallEndpoint, s.installPrimary)
-	handleRequest(s, SelectionEndpoint, s.changeSelection)
-	handleRequest(s, InstallFencesEndpoint, s.requireFences)
-	handle(s, CheckCutoverEndpoint, func(ctx context.Context, connection *pgx.Conn) (Status, error) {
+	agent.Handle(environment, CheckCutoverEndpoint, func(ctx context.Context, connection *pgx.Conn) (Status, error) {
 		return s.refreshStatus(ctx, connection, true)
 	})
-	handle(s, dumpEndpoint, (&dumper{Service: s}).createDump)
-	trial := &trialRestorer{Service: s}
-	handle(s, trialDumpEndpoint, trial.createDump)
-	handle(s, TrialRestoreEndpoint, trial.restoreAndCompare)
-	handle(s, UnpublishedTablesEndpoint, s.listUnpublishedTables)
-	handleRequest(s, missingDefinitionsEndpoint, s.listMissingDefinitions)
-	handleRequest(s, ApplyDefinitionsEndpoint, s.applyDefinitions)
-	handleRequest(s, PublishTablesEndpoint, s.publishTables)
-	handle(s, referenceEndpoint, s.loadReference)
-	handle(s, accessEndpoint, s.exportAndRetainAccess)
-	handle(s, ReceivedAccessEndpoint, loadReceivedAccess)
-	handleRequest(s, restoreAccessEndpoint, restoreAccessAfterReopening)
-	handleRequest(s, inventoryEndpoint, loadInventory)
-	handleRequest(s, encodingEndpoint, s.handleEncoding)
-	handle(s, clusteredIndexesEndpoint, exportClusteredIndexes)
-	handle(s, ReceivedClusteringEndpoint, s.loadReceivedClustering)
-	handle(s, pendingDetachesEndpoint, listPendingDetaches)
-	handleRequest(s, indexStateEndpoint, loadIndexState)
-	handle(s, historyEndpoint, func(ctx context.Context, connection *pgx.Conn) ([][]byte, error) {
-		return ddl.LoadHistory(ctx, connection)
+	adoption.Register(environment)
+	definitions.Register(environment, &installMutex, func(ctx context.Context, connection *pgx.Conn) error {
+		_, err := s.refreshStatus(ctx, connection, true)
+		return err
 	})
-	handle(s, RemovalFactsEndpoint, readRemovalFacts)
-	UninstallEndpoint.Handle(environment.Server, s.uninstall)
+	dump.Register(environment, s.installer)
+	inventory.Register(environment)
+	siteencoding.Register(environment)
+	uninstall.Register(environment, &installMutex)
 	return s, nil
 }
 
@@ -151,14 +133,19 @@ func (s *Service) Run(ctx context.Context) error {
 	isRunning := func(state topology.State) bool { return state.IsRunningAt(s.environment.Node.Site) }
 	var background sync.WaitGroup
 	defer background.Wait()
-	background.Go(func() { host.RunWithRetry(ctx, s.environment.Logger, "create pending fences", s.keepInstallingFences) })
+	background.Go(func() {
+		host.RunWithRetry(ctx, s.environment.Logger, "create pending fences", func(ctx context.Context) error {
+			status, statusChanged := s.status.Get()
+			return s.installer.KeepInstallingFences(ctx, status.UnfencedTables, statusChanged)
+		})
+	})
 	background.Go(func() {
 		host.RunWithRetry(ctx, s.environment.Logger, "install encoding triggers", func(ctx context.Context) error {
 			if _, err := topology.WaitUntil(ctx, s.environment.Topology, isRunning); err != nil {
 				return err
 			}
-			if err := withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
-				return s.installEncodingTriggers(ctx, connection)
+			if err := agent.WithConnection(ctx, s.environment, func(connection *pgx.Conn) error {
+				return s.installer.InstallEncodingTriggers(ctx, connection)
 			}); err != nil {
 				return err
 			}
@@ -172,7 +159,7 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		ctx, cancel := topology.CancelUnless(ctx, s.environment.Topology, isRunning)
 		defer cancel()
-		err := withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
+		err := agent.WithConnection(ctx, s.environment, func(connection *pgx.Conn) error {
 			return s.refreshPeriodically(ctx, connection)
 		})
 		if ctx.Err() != nil {
@@ -184,28 +171,26 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-const relinkObjectsSQL = "SELECT lagproof.relink_objects()"
-
 // refreshPeriodically always returns an error.
 func (s *Service) refreshPeriodically(ctx context.Context, connection *pgx.Conn) error {
 	backoff := host.Backoff{Min: minRefreshInterval, Max: refreshInterval}
 	for {
 		state, startTime := s.readCopyState(ctx, connection), time.Now()
 		if state.position != "" {
-			if _, err := connection.Exec(ctx, relinkObjectsSQL); err != nil {
+			if _, err := connection.Exec(ctx, install.RelinkObjectsSQL); err != nil {
 				return fmt.Errorf("update the OIDs and names in schema lagproof: %w", err)
 			}
 		}
 		status, err := s.refreshStatus(ctx, connection, false)
 		if err == nil && state.position == control.StateStreaming {
-			err = refreshStaleViews(ctx, s.environment.Logger, connection)
+			err = postdata.RefreshStaleViews(ctx, s.environment.Logger, connection)
 		}
 		if err == nil && state.position == control.StatePrimary {
 			// A log store that restarts needs the roles again, even if no replica requests them.
-			_, err = s.exportAndRetainAccess(ctx, connection)
+			_, err = s.roles.ExportAndRetain(ctx, connection)
 		}
 		if err == nil && state.failureCount > 0 {
-			err = retryOversizedIndex(ctx, s.environment.Logger, connection)
+			err = reconcile.RetryOversizedIndex(ctx, s.environment.Logger, connection)
 		}
 		if err != nil {
 			return err
@@ -253,7 +238,7 @@ func (s *Service) readCopyState(ctx context.Context, connection *pgx.Conn) copyS
 // GetStatus returns the result of the last refresh.
 func (s *Service) GetStatus() Status {
 	stored, _ := s.status.Get()
-	if s.isPrimary() {
+	if agent.IsPrimary(s.environment) {
 		stored.TargetBlockers, stored.Conditions, stored.Warnings = nil, nil, nil
 	} else if !stored.isOfReplica {
 		stored.TargetBlockers = []string{"the schema has not been compared with the primary's yet; wait"}
@@ -261,64 +246,15 @@ func (s *Service) GetStatus() Status {
 	return stored.Status
 }
 
-func (s *Service) isPrimary() bool {
-	state, _ := s.environment.Topology.Get()
-	return state.PrimarySite == s.environment.Node.Site
-}
-
 func (s *Service) inspectDatabase(ctx context.Context, request CheckRequest) (preflight.Report, error) {
 	site, _ := s.environment.Config.FindSite(s.environment.Node.Site)
 	return preflight.Inspect(ctx, s.environment.GetDatabase(), preflight.Options{
-		IsPrimary: s.isPrimary(), ShouldAdopt: request.ShouldAdopt && !s.isPrimary(),
+		IsPrimary: agent.IsPrimary(s.environment), ShouldAdopt: request.ShouldAdopt && !agent.IsPrimary(s.environment),
 		Durability: site.Durability, Schema: s.environment.Config.Schema,
 		AppliesHBARules: len(s.environment.Config.Gateway.AllowedNetworks) == 0,
 	})
 }
 
-// handle is handleRequest for an endpoint without parameters.
-func handle[Response any](
-	s *Service, endpoint rpc.Endpoint[rpc.Empty, Response], handler func(context.Context, *pgx.Conn) (Response, error),
-) {
-	handleRequest(s, endpoint, func(ctx context.Context, connection *pgx.Conn, _ rpc.Empty) (Response, error) {
-		return handler(ctx, connection)
-	})
-}
-
-// handleRequest registers a handler that gets its own connection to the agent's database.
-func handleRequest[Request, Response any](
-	s *Service, endpoint rpc.Endpoint[Request, Response],
-	handler func(context.Context, *pgx.Conn, Request) (Response, error),
-) {
-	endpoint.Handle(s.environment.Server, func(ctx context.Context, request Request) (response Response, err error) {
-		err = withConnection(ctx, s.environment, func(connection *pgx.Conn) error {
-			response, err = handler(ctx, connection, request)
-			return err
-		})
-		return response, err
-	})
-}
-
-func withConnection(ctx context.Context, environment *host.Environment, use func(*pgx.Conn) error) error {
-	connection, err := postgres.Connect(ctx, environment.GetDatabase(), "schema")
-	if errors.Is(err, postgres.ErrOtherCopy) {
-		return err
-	} else if err != nil {
-		return rpc.Errorf(rpc.CodeUnavailable, "connect to the database of %s at %s: %v",
-			environment.Node.Shard, environment.Node.Site, err)
-	}
-	defer postgres.Close(connection)
-	return use(connection)
-}
-
-// callPrimary calls an endpoint of the agent of this shard's primary copy.
-func callPrimary[Request, Response any](
-	ctx context.Context, environment *host.Environment, endpoint rpc.Endpoint[Request, Response], request Request,
-) (Response, error) {
-	state, _ := environment.Topology.Get()
-	agent, _ := environment.Config.FindAgent(environment.Node.Shard, state.PrimarySite)
-	response, err := endpoint.Call(ctx, environment.Client, agent, request)
-	if err != nil {
-		return response, fmt.Errorf("call %s on the primary: %w", endpoint, err)
-	}
-	return response, nil
-}
+// GetSchemaVersion returns the version of schema lagproof as of the agent's latest connection, or 0 if it is not
+// installed.
+func (s *Service) GetSchemaVersion() int { return s.upgrader.GetInstalledVersion() }

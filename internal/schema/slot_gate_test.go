@@ -10,7 +10,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 func installOnInvoiceTable(t *testing.T, options ...pgtest.Option) (dsn string) {
 	server := pgtest.Start(t, options...)
 	m := newMigrationBetween(t, "CREATE TABLE invoice (id int PRIMARY KEY, amount int)", server, server)
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	return server.DSN()
 }
 

@@ -13,6 +13,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/rpc"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 func TestInstallationWaitsUntilAutovacuumYields(t *testing.T) {
@@ -28,10 +29,10 @@ func TestInstallationWaitsUntilAutovacuumYields(t *testing.T) {
 	}, time.Minute, 50*time.Millisecond)
 
 	m.Config.Schema.LockRetryTimeout = time.Nanosecond
-	_, err := schema.InstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
+	_, err := install.Endpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
 	require.ErrorContains(t, err, "which yields only after deadlock_timeout")
 	m.Config.Schema.LockRetryTimeout = 10 * time.Second
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 }
 
 func TestInstallationLocksTablesWithRowLockQueues(t *testing.T) {
@@ -59,7 +60,7 @@ func TestInstallationLocksTablesWithRowLockQueues(t *testing.T) {
 			require.Eventually(t, func() bool { return commitCount.Load() > 10 }, time.Minute, 10*time.Millisecond)
 
 			m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = 100*time.Millisecond, 3*time.Second
-			_, err := schema.InstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
+			_, err := install.Endpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
 			if name == "key" {
 				require.NoError(t, err)
 				require.Equal(t, []string{"public.hot"}, callEndpoint(t, m.source, schema.CheckCutoverEndpoint).UnfencedTables)
@@ -68,10 +69,10 @@ func TestInstallationLocksTablesWithRowLockQueues(t *testing.T) {
 			}
 
 			m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = 5*time.Second, time.Minute
-			callEndpoint(t, m.source, schema.InstallEndpoint)
+			callEndpoint(t, m.source, install.Endpoint)
 			// On a busy machine, one writer can look like a long transaction.
 			require.Eventually(t, func() bool {
-				_, err := schema.InstallFencesEndpoint.Call(t.Context(), m.source.Client, m.source.Node, 5*time.Second)
+				_, err := install.FencesEndpoint.Call(t.Context(), m.source.Client, m.source.Node, 5*time.Second)
 				return err == nil
 			}, 2*time.Minute, 10*time.Millisecond)
 			var writers sync.WaitGroup
@@ -94,7 +95,7 @@ func TestLockTimeoutDoesNotGrowBehindALongTransaction(t *testing.T) {
 	m.Config.Schema.MaxLockTimeout, m.Config.Schema.LockRetryTimeout = time.Second, 3*time.Second
 	results := make(chan error, 1)
 	go func() {
-		_, err := schema.InstallEndpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
+		_, err := install.Endpoint.Call(t.Context(), m.source.Client, m.source.Node, rpc.Empty{})
 		results <- err
 	}()
 	attempts := map[string]bool{}

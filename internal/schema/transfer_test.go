@@ -10,6 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 //go:embed testdata/schema.sql
@@ -28,8 +29,8 @@ func TestRestoreDefersIndexesAndFinishRecreatesThem(t *testing.T) {
 			"SELECT count(*) FROM pg_constraint WHERE NOT convalidated"))
 		require.NotEmpty(t, callEndpoint(t, m.target, schema.CheckCutoverEndpoint).ListBlockers())
 
-		require.NoError(t, schema.Finish(t.Context(), m.target))
-		require.NoError(t, schema.Finish(t.Context(), m.target))
+		require.NoError(t, postdata.Finish(t.Context(), m.target))
+		require.NoError(t, postdata.Finish(t.Context(), m.target))
 		m.requireEqualSchemas(t)
 		require.Zero(t, pgtest.QueryValue[int](t, m.targetServer.DSN(), "TABLE totals"))
 	})
@@ -44,7 +45,7 @@ func TestNotValidNotNullConstraintsAreDeferred(t *testing.T) {
 	require.True(t, pgtest.QueryValue[bool](t, m.sourceServer.DSN(),
 		"SELECT relreplident = 'f' FROM pg_class WHERE relname = 'parent'"))
 	pgtest.Exec(t, m.targetServer.DSN(), "SET lagproof.agent = on; INSERT INTO child VALUES (NULL)")
-	require.NoError(t, schema.Finish(t.Context(), m.target))
+	require.NoError(t, postdata.Finish(t.Context(), m.target))
 	m.requireEqualSchemas(t)
 }
 

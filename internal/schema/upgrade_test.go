@@ -10,7 +10,7 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/install"
 )
 
 // outdateSQL makes a copy look like one of another release, whose capture_ddl calls a function that this one lacks.
@@ -49,7 +49,7 @@ func TestUpgradeNeedsNoSuperuser(t *testing.T) {
 		GRANT SET ON PARAMETER session_replication_role TO migrator`)
 	dsn := m.sourceServer.GetRoleDSN("migrator", "secret")
 	m.Config.Shards[0].Copies["source"] = dsn
-	callEndpoint(t, m.source, schema.InstallEndpoint)
+	callEndpoint(t, m.source, install.Endpoint)
 	expectedDump := dumpSchema(t, m.sourceServer)
 	pgtest.Exec(t, dsn, outdateSQL)
 	require.NoError(t, connectAsAgent(t, m.source))
@@ -59,7 +59,7 @@ func TestUpgradeNeedsNoSuperuser(t *testing.T) {
 func TestUpgrade(t *testing.T) {
 	runForEachVersion(t, func(t *testing.T, version pgtest.Option) {
 		m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY); CREATE ROLE auditor", version)
-		callEndpoint(t, m.source, schema.InstallEndpoint)
+		callEndpoint(t, m.source, install.Endpoint)
 		dsn := m.sourceServer.DSN()
 		m.execOnSource(t, "GRANT SELECT ON lagproof.quarantine TO auditor")
 		expectedDump := dumpSchema(t, m.sourceServer)

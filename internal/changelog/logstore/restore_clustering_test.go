@@ -10,8 +10,8 @@ import (
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 	"lagproof.dev/lagproof/test/logtest"
 )
 
@@ -28,8 +28,8 @@ func TestRollForwardAdoptsTheClusteredIndexOfAReplica(t *testing.T) {
 	node, _ := cluster.Config.FindNode("b-0")
 	env, err := host.NewEnvironment(cluster.Config, node, cluster.Environments["b-0"].Logger)
 	require.NoError(t, err)
-	schema.ReceivedClusteringEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (schema.ReceivedClustering, error) {
-		return schema.ReceivedClustering{IndexNames: []string{"public.item_pkey"}, AppliedPosition: end, SynchronizedPosition: end}, nil
+	reconcile.ReceivedClusteringEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (reconcile.ReceivedClustering, error) {
+		return reconcile.ReceivedClustering{IndexNames: []string{"public.item_pkey"}, AppliedPosition: end, SynchronizedPosition: end}, nil
 	})
 	listener := hosttest.Listen(t, node.Address)
 	hosttest.Start(t, func(ctx context.Context) error { return env.Server.Serve(ctx, listener) })

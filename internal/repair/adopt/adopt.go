@@ -18,7 +18,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/adoption"
 	"lagproof.dev/lagproof/internal/schema/preflight"
 	"lagproof.dev/lagproof/internal/verify/hasher"
 )
@@ -105,9 +105,9 @@ func (a *adopter) adoptDatabase(ctx context.Context, request Request) (response 
 	if err != nil {
 		return response, err
 	}
-	adoption := schema.Adoption{IsPhysical: own.Origin == primary.Origin}
+	seed := adoption.Seed{IsPhysical: own.Origin == primary.Origin}
 	var isUnwritten bool
-	if adoption.IsPhysical {
+	if seed.IsPhysical {
 		if isUnwritten, err = a.isUnwrittenClone(ctx, conn, identity); err != nil {
 			return response, err
 		}
@@ -127,17 +127,17 @@ func (a *adopter) adoptDatabase(ctx context.Context, request Request) (response 
 		}
 	}
 	if identity != "" && !request.IsDryRun {
-		if adoption.Start, err = a.findStart(ctx, conn, adoption.IsPhysical); err != nil {
+		if seed.Start, err = a.findStart(ctx, conn, seed.IsPhysical); err != nil {
 			return response, err
 		}
 	}
-	if response.Findings, err = a.installCopy(ctx, conn, adoption, request.IsDryRun); err != nil {
+	if response.Findings, err = a.installCopy(ctx, conn, seed, request.IsDryRun); err != nil {
 		return response, err
 	}
 	response.Remnants = describeRemnants(own, primary)
-	response.IsAdopted, response.ForkPosition = !preflight.HasError(response.Findings), adoption.Start.AppliedPosition
+	response.IsAdopted, response.ForkPosition = !preflight.HasError(response.Findings), seed.Start.AppliedPosition
 	if response.IsAdopted && !request.IsDryRun {
-		a.env.Logger.Info("adopted the database", "is_physical", adoption.IsPhysical, "fork_position", response.ForkPosition)
+		a.env.Logger.Info("adopted the database", "is_physical", seed.IsPhysical, "fork_position", response.ForkPosition)
 	}
 	return response, nil
 }
@@ -146,7 +146,7 @@ func (a *adopter) adoptDatabase(ctx context.Context, request Request) (response 
 func (a *adopter) installCopy(
 	ctx context.Context,
 	conn *pgx.Conn,
-	adoption schema.Adoption,
+	seed adoption.Seed,
 	isDryRun bool,
 ) ([]preflight.Finding, error) {
 	transaction, err := conn.BeginTx(ctx, pgx.TxOptions{BeginQuery: beginSQL})
@@ -154,14 +154,14 @@ func (a *adopter) installCopy(
 		return nil, err
 	}
 	defer func() { _ = transaction.Rollback(ctx) }()
-	findings, err := schema.Adopt(ctx, a.env, transaction, adoption)
+	findings, err := adoption.Adopt(ctx, a.env, transaction, seed)
 	if err != nil || isDryRun || preflight.HasError(findings) {
 		return findings, err
 	}
 	if _, err := transaction.Exec(ctx, terminateSessionsSQL, dialect.Adapter, postgres.ApplicationNamePrefix); err != nil {
 		return nil, fmt.Errorf("end the nodes' earlier connections: %w", err)
 	}
-	if err := schema.DropInheritedSlots(ctx, transaction); err != nil {
+	if err := adoption.DropInheritedSlots(ctx, transaction); err != nil {
 		return nil, err
 	}
 	// An index that the agent has kept describes the database that this one replaces.

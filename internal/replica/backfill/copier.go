@@ -43,8 +43,9 @@ import (
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/replica/maintenance"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/dump"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 	"lagproof.dev/lagproof/internal/topology"
 )
 
@@ -168,11 +169,11 @@ func findDonor(env *host.Environment) config.Node {
 }
 
 // EnterStreaming declares the rows of the copy, which is in currentState, consistent. If they are so for
-// the first time, it first runs schema.Finish with analyzedOIDs.
+// the first time, it first runs postdata.Finish with analyzedOIDs.
 func (c *Copier) EnterStreaming(ctx context.Context, conn *pgx.Conn, currentState control.State, analyzedOIDs ...uint32) error {
 	c.progress.setPhase(PhaseIndexes)
 	c.env.Logger.Info("the rows are consistent")
-	if err := schema.Finish(ctx, c.env, analyzedOIDs...); err != nil {
+	if err := postdata.Finish(ctx, c.env, analyzedOIDs...); err != nil {
 		return err
 	}
 	return pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
@@ -206,7 +207,7 @@ func (c *Copier) restoreSchema(ctx context.Context) error {
 	}
 	c.progress.setPhase(PhaseSchema)
 	c.env.Logger.Info("the initial copy restores the schema")
-	_, err = schema.Restore(ctx, c.env, func(ctx context.Context, transaction pgx.Tx) error {
+	_, err = dump.Restore(ctx, c.env, func(ctx context.Context, transaction pgx.Tx) error {
 		if err := createState(ctx, transaction); err != nil {
 			return err
 		}

@@ -17,8 +17,8 @@ import (
 	"lagproof.dev/lagproof/internal/pg/snapshot"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 )
 
 // barrierInterval is the step in which the applier advances while chunks load.
@@ -226,7 +226,7 @@ func (c *Copier) applyLog(
 	}
 	c.logClient.Acknowledge(changelog.ConsumerApplier, start.AppliedPosition)
 	options.DropReleasedIndex = func(ctx context.Context, conn *pgx.Conn, index change.TableName) (bool, error) {
-		return schema.DropReleasedIndex(ctx, c.env, conn, index)
+		return reconcile.DropReleasedIndex(ctx, c.env, conn, index)
 	}
 	options.OnCommit = func(commit apply.Commit) {
 		c.logClient.Acknowledge(changelog.ConsumerApplier, commit.Row.AppliedPosition)

@@ -10,9 +10,9 @@ import (
 	"lagproof.dev/lagproof/internal/apply"
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/changelog"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/reconcile"
 )
 
 // SkipGap moves a copy that reports no position past the changes that the log cannot supply. Its rows stay
@@ -22,7 +22,7 @@ func (c *Copier) SkipGap(ctx context.Context, conn *pgx.Conn, state control.Stat
 	if err != nil {
 		return err
 	}
-	if err := schema.ReplayHistory(ctx, c.env, history); err != nil {
+	if err := reconcile.ReplayHistory(ctx, c.env, history); err != nil {
 		return err
 	}
 	c.env.Logger.Warn("the copy skips a gap in the log and needs a resync",
@@ -44,14 +44,14 @@ func (c *Copier) chooseResumePoint(
 		return resume, nil, err
 	}
 	// The rows of an adopted copy, whose generation is 0, can be newer than the start of the log.
-	if history, err = schema.FetchHistory(ctx, c.env); err != nil || len(history) == 0 && row.Generation != 0 {
+	if history, err = reconcile.FetchHistory(ctx, c.env); err != nil || len(history) == 0 && row.Generation != 0 {
 		return barrier{Generation: gap.Generation, Position: gap.Position}, nil, err
 	}
 	// A new barrier also follows every statement that an interrupted call has replayed.
 	if resume, err = barrierEndpoint.Call(ctx, c.env.Client, findDonor(c.env), barrierRequest{}); err != nil {
 		return resume, nil, err
 	}
-	if history, err = schema.FetchHistory(ctx, c.env); err != nil {
+	if history, err = reconcile.FetchHistory(ctx, c.env); err != nil {
 		return resume, nil, err
 	}
 	laterTokens, err := c.collectDDLTokens(ctx, resume)

@@ -41,7 +41,7 @@ const (
 	leavePublicationsQuery = `
 		SELECT coalesce(string_agg(format('ALTER PUBLICATION %I DROP TABLE ONLY %s;', pubname, prrelid::regclass), ''), '')
 		FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE prrelid = ANY ($1) AND pubname ~ $2`
-	// lateBuildsQuery returns the WAL that a slot may retain, and the tables with an index that only schema.Finish builds.
+	// lateBuildsQuery returns the WAL that a slot may retain, and the tables with an index that only postdata.Finish builds.
 	lateBuildsQuery = `
 		SELECT min(pg_size_bytes(setting || unit)), ARRAY(
 			SELECT relid::oid FROM lagproof.deferred_statement,

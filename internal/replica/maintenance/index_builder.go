@@ -16,8 +16,8 @@ import (
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
 	"lagproof.dev/lagproof/internal/readiness"
-	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 const (
@@ -225,7 +225,7 @@ func (b *IndexBuilder) connectAndBuild(ctx context.Context, index ddl.PendingInd
 	b.mutex.Lock()
 	b.backendIDs[index.TableOID] = conn.PgConn().PID()
 	b.mutex.Unlock()
-	if err := schema.ConfigureBuildSession(ctx, b.env, conn); err != nil {
+	if err := postdata.ConfigureBuildSession(ctx, b.env, conn); err != nil {
 		return err
 	}
 	return ddl.BuildPendingIndex(ctx, conn, index.OID)

@@ -26,7 +26,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/stage"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 // MaxBlockingLag is how long after Queue.RecordCaughtUp a build may block the applier.
@@ -48,7 +48,7 @@ const (
 	tinyHeapBytes = 512 << 10
 	// A smaller table is frozen and analyzed by one statement, after its builds.
 	minEarlyFreezeBytes = 256 << 20
-	// maxCancelCount is the number of cancellations for DDL after which a table's work is left to schema.Finish.
+	// maxCancelCount is the number of cancellations for DDL after which a table's work is left to postdata.Finish.
 	maxCancelCount       = 3
 	blockerCheckInterval = 200 * time.Millisecond
 
@@ -77,7 +77,7 @@ const (
 )
 
 // Queue runs index builds and vacuums on schema.index_workers connections, and cancels one that holds up DDL. It keeps no
-// durable state. An index whose build fails stays deferred for schema.Finish.
+// durable state. An index whose build fails stays deferred for postdata.Finish.
 type Queue struct {
 	env *host.Environment
 	// caughtUpTime is when the applier last committed a recent barrier.
@@ -92,7 +92,7 @@ type Queue struct {
 }
 
 type tableWork struct {
-	schema.ExactTable
+	postdata.ExactTable
 	// signature is that of the exact table, or empty before.
 	signature               string
 	buildCount, cancelCount int
@@ -141,7 +141,7 @@ func (q *Queue) AddExactTables(ctx context.Context, conn *pgx.Conn, signatures m
 	if len(oids) == 0 {
 		return nil
 	}
-	exactTables, err := schema.ListExactTables(ctx, conn, oids)
+	exactTables, err := postdata.ListExactTables(ctx, conn, oids)
 	q.modify(func() {
 		for _, exact := range exactTables {
 			table := &tableWork{ExactTable: exact, signature: signatures[exact.OID], buildCount: len(exact.EarlyBuildIDs)}
@@ -174,7 +174,7 @@ func (q *Queue) FreezeLoadedRows(oid uint32) {
 func (q *Queue) addStatement(oid uint32, sql string) {
 	q.modify(func() {
 		if q.tables[oid] == nil {
-			q.tables[oid] = &tableWork{ExactTable: schema.ExactTable{OID: oid}}
+			q.tables[oid] = &tableWork{ExactTable: postdata.ExactTable{OID: oid}}
 		}
 		if table := q.tables[oid]; !slices.Contains(table.waitingStatements, sql) {
 			table.waitingStatements = append(table.waitingStatements, sql)
@@ -259,7 +259,7 @@ func (q *Queue) RecordCaughtUp() {
 	q.caughtUpTime.Store(new(time.Now()))
 }
 
-// ListAnalyzedTables returns the tables that schema.Finish need not analyze.
+// ListAnalyzedTables returns the tables that postdata.Finish need not analyze.
 func (q *Queue) ListAnalyzedTables() (oids []uint32) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -387,7 +387,7 @@ func (q *Queue) runTasks(ctx context.Context) (err error) {
 				return err
 			}
 			defer postgres.Close(conn)
-			if err := schema.ConfigureBuildSession(ctx, q.env, conn); err != nil {
+			if err := postdata.ConfigureBuildSession(ctx, q.env, conn); err != nil {
 				return err
 			}
 		}
@@ -407,7 +407,7 @@ func (q *Queue) runTasks(ctx context.Context) (err error) {
 
 func (t *task) run(ctx context.Context, conn *pgx.Conn) error {
 	if t.buildID != 0 {
-		return schema.BuildEarly(ctx, conn, t.buildID, t.isExclusive)
+		return postdata.BuildEarly(ctx, conn, t.buildID, t.isExclusive)
 	}
 	var name string
 	var isBuilding bool

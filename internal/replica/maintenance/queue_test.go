@@ -7,7 +7,7 @@ import (
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
-	"lagproof.dev/lagproof/internal/schema"
+	"lagproof.dev/lagproof/internal/schema/postdata"
 )
 
 func TestBuildsOfATableRunTogetherOnlyIfTheyMayBlockTheApplier(t *testing.T) {
@@ -22,7 +22,7 @@ func TestBuildsOfATableRunTogetherOnlyIfTheyMayBlockTheApplier(t *testing.T) {
 		"backlog":          {heapBytes: 1 << 20},
 	} {
 		queue := NewQueue(&host.Environment{Config: &config.Config{Log: config.Log{MaxSize: testCase.maxLogSize}}})
-		table := &tableWork{ExactTable: schema.ExactTable{OID: 1, HeapBytes: testCase.heapBytes}}
+		table := &tableWork{ExactTable: postdata.ExactTable{OID: 1, HeapBytes: testCase.heapBytes}}
 		queue.builds = []*task{{table: table, buildID: 1}, {table: table, buildID: 2}}
 		if testCase.isCaughtUp {
 			queue.RecordCaughtUp()
@@ -35,7 +35,7 @@ func TestBuildsOfATableRunTogetherOnlyIfTheyMayBlockTheApplier(t *testing.T) {
 func TestLargeTableIsFrozenBeforeItsBuildsAndOnlyAnalyzedAfterThem(t *testing.T) {
 	queue := NewQueue(&host.Environment{Config: &config.Config{}})
 	queue.FreezeLoadedRows(1)
-	table := &tableWork{ExactTable: schema.ExactTable{OID: 1, SizeBytes: minEarlyFreezeBytes}, buildCount: 1}
+	table := &tableWork{ExactTable: postdata.ExactTable{OID: 1, SizeBytes: minEarlyFreezeBytes}, buildCount: 1}
 	queue.queueEarlyFreezeLocked(table)
 	queue.builds = append(queue.builds, &task{table: table, buildID: 1})
 	queue.SetSlotFull(true)
