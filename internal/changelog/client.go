@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/changelog/lastreceived"
 	"lagproof.dev/lagproof/internal/changelog/preview"
 	"lagproof.dev/lagproof/internal/changelog/protocol"
-	"lagproof.dev/lagproof/internal/changelog/witness"
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
 	"lagproof.dev/lagproof/internal/platform/rpc"
@@ -30,11 +30,11 @@ var ErrMarkerLost = errors.New("the change log restarted before the marker was l
 
 // Client reads the log of one shard from whichever store holds it. It is safe for concurrent use.
 type Client struct {
-	env      *host.Environment
-	shard    string
-	Witness  *witness.Witness
-	retained *retainedLog
-	previews *preview.Receiver
+	env          *host.Environment
+	shard        string
+	LastReceived *lastreceived.Tracker
+	retained     *retainedLog
+	previews     *preview.Receiver
 
 	mutex     sync.Mutex
 	positions map[protocol.Consumer]change.Position
@@ -51,7 +51,7 @@ func NewClient(env *host.Environment) *Client {
 // NewShardClient returns a Client of any shard. It performs no I/O.
 func NewShardClient(env *host.Environment, shard string) *Client {
 	return &Client{
-		env: env, shard: shard, Witness: witness.New(env, shard), retained: &retainedLog{env: env},
+		env: env, shard: shard, LastReceived: lastreceived.New(env, shard), retained: &retainedLog{env: env},
 		positions: map[protocol.Consumer]change.Position{}, previews: preview.NewReceiver(newDiskQuota(env, math.MaxInt64)),
 	}
 }
@@ -158,7 +158,7 @@ func (c *Client) Run(ctx context.Context) error {
 	var saver sync.WaitGroup
 	defer saver.Wait()
 	defer c.replaceReadAhead(nil)
-	saver.Go(func() { c.Witness.SaveUntilDone(ctx) })
+	saver.Go(func() { c.LastReceived.SaveUntilDone(ctx) })
 	for host.Sleep(ctx, acknowledgementInterval) == nil {
 		c.mutex.Lock()
 		request := protocol.Acknowledgement{Site: c.env.Node.Site, Positions: maps.Clone(c.positions)}

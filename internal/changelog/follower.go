@@ -81,7 +81,7 @@ func (f *follower) followLog(
 		}
 		if err == nil {
 			fetchWorker.Set(stage.Disk)
-			f.Witness.RecordPoint(block.End)
+			f.LastReceived.RecordPoint(block.End)
 			writer.retainBlock(block)
 		}
 		return err
@@ -155,7 +155,7 @@ func (f *follower) fetchBlocks(ctx context.Context, state topology.State) error 
 	request := protocol.FollowRequest{After: f.after, Site: f.env.Node.Site}
 	request.After.Epoch = max(f.after.Epoch, state.Epoch)
 	if f.after.Cursor.XID == 0 {
-		request.Witness = f.Witness.GetPoint(f.after.Generation, state.Epoch)
+		request.LastReceivedPoint = f.LastReceived.GetPoint(f.after.Generation, state.Epoch)
 	}
 	sites, finalPosition := f.findOwners(state)
 	request.Through = finalPosition
@@ -201,7 +201,8 @@ func (f *follower) locateStore(
 ) (config.Node, error) {
 	first, err := protocol.CallFirst(ctx, f.env.Client, protocol.DescribeEndpoint, stores,
 		protocol.DescribeRequest{
-			ShouldWaitForLeader: true, MinEpoch: request.After.Epoch, After: request.After, Witness: request.Witness,
+			ShouldWaitForLeader: true, MinEpoch: request.After.Epoch, After: request.After,
+			LastReceivedPoint: request.LastReceivedPoint,
 		})
 	if err != nil || first.Response.CanServe(request.After) {
 		return first.Node, err

@@ -44,7 +44,7 @@ func (f *follower) findGapFill(ctx context.Context, store config.Node, descripti
 
 // contradicts reports whether the node has received another transaction at the position of point.
 func (f *follower) contradicts(point segment.Point) bool {
-	return slices.ContainsFunc([]segment.Point{f.after, f.Witness.GetLatest()}, func(received segment.Point) bool {
+	return slices.ContainsFunc([]segment.Point{f.after, f.LastReceived.GetLatest()}, func(received segment.Point) bool {
 		return received.Position == point.Position && received.Cursor.XID != 0 && received.Cursor != point.Cursor
 	})
 }

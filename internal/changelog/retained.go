@@ -40,7 +40,7 @@ func (c *Client) RegisterRetainedLog() {
 			ranges = current.buffer.getCompleteRanges()
 		}
 		return protocol.Description{
-			Head: c.Witness.GetLatest(), Tail: log.GetTail(), Ranges: append(log.GetRanges(), ranges...),
+			Head: c.LastReceived.GetLatest(), Tail: log.GetTail(), Ranges: append(log.GetRanges(), ranges...),
 		}, nil
 	})
 	protocol.FollowRetainedEndpoint.Handle(c.env.Server, c.sendRetainedBlocks)

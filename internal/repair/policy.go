@@ -127,8 +127,8 @@ func (p policy) findPrimaryBlocker(row ledger.DivergedRow) blocker {
 	}
 }
 
-// getWitness returns the replica whose version of row would replace the primary's: the donor, or else any that differs.
-func (p policy) getWitness(row ledger.DivergedRow) string {
+// getReferenceSite returns the replica whose version of row would replace the primary's: the donor, or else any that differs.
+func (p policy) getReferenceSite(row ledger.DivergedRow) string {
 	if _, isDonorReplica := p.replicas[p.donorSite]; isDonorReplica {
 		return p.donorSite
 	}

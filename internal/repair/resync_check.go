@@ -59,7 +59,7 @@ func (p *pass) needsEvidence(row ledger.DivergedRow) bool {
 // of the primary.
 func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRow) ([]ledger.DivergedRow, error) {
 	keysByTable, unwrittenKeys := map[change.TableName][]snapshot.Key{}, map[change.TableName]map[string]bool{}
-	if len(rows) == 0 || rows[0].Table == rows[len(rows)-1].Table && p.isIndexWitness(ctx, rows[0].Table) {
+	if len(rows) == 0 || rows[0].Table == rows[len(rows)-1].Table && p.hasIndexedGap(ctx, rows[0].Table) {
 		return rows, nil
 	}
 	for _, row := range rows {
@@ -92,8 +92,8 @@ func (p *pass) selectExplainedRows(ctx context.Context, rows []ledger.DivergedRo
 	return explained, p.verifier.MarkUnexplained(p.site, unexplained)
 }
 
-// isIndexWitness reports whether the primary's digest index has followed table since the replica left the log.
-func (p *pass) isIndexWitness(ctx context.Context, table change.TableName) bool {
+// hasIndexedGap reports whether the primary's digest index has followed table since the replica left the log.
+func (p *pass) hasIndexedGap(ctx context.Context, table change.TableName) bool {
 	if !p.policy.replicas[p.site].IsInResync {
 		return false
 	}
@@ -154,7 +154,7 @@ func (p *pass) findRestoreBlockers(ctx context.Context, rows []ledger.DivergedRo
 		return blockers, nil
 	}
 	for index, row := range rows {
-		if site := p.policy.getWitness(row); row.Differences[site].IsResync && p.isSelected(row) {
+		if site := p.policy.getReferenceSite(row); row.Differences[site].IsResync && p.isSelected(row) {
 			start, err := p.getResyncStart(ctx, site)
 			if err != nil {
 				return nil, err
@@ -189,7 +189,7 @@ func (p *pass) blockReplacedRows(ctx context.Context, rows []ledger.DivergedRow,
 		return err
 	}
 	for index, row := range rows {
-		if len(row.KeyColumns) == 0 && row.IsPrimaryDamaged() && isAbsentOnPrimary(row.Differences[p.policy.getWitness(row)]) {
+		if len(row.KeyColumns) == 0 && row.IsPrimaryDamaged() && isAbsentOnPrimary(row.Differences[p.policy.getReferenceSite(row)]) {
 			if table, err := digests.FindTable(row.Table); err == nil && p.verifier.HasReplacedDamage(table) {
 				blockers[index] = cmp.Or(blockers[index], blockerMayBeReplaced)
 			}

@@ -59,7 +59,7 @@ func (p *pass) shareTableRanges(ctx context.Context, diverged ledger.DivergedTab
 	p.readStates()
 	soloEnd, _ := p.targets[p.site].soloEndTime.Get()
 	if !diverged.IsResync || p.request != (Request{Actor: p.env.Node.Name}) || time.Now().Before(soloEnd) ||
-		!p.isIndexWitness(ctx, diverged.Table) {
+		!p.hasIndexedGap(ctx, diverged.Table) {
 		return p.copyTableRanges(ctx, diverged, endTime)
 	}
 	copyCtx, cancel := context.WithCancel(ctx)

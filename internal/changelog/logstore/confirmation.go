@@ -24,17 +24,17 @@ import (
 const (
 	// optionalAnswerTimeout bounds the wait for other sites if a store of this site knows the end of the log.
 	optionalAnswerTimeout = time.Second
-	// requiredAnswerTimeout bounds the first survey, whose silent nodes the status then names. It exceeds the minimum idle
-	// timeout of an RPC, so that the second survey has a longer one.
+	// requiredAnswerTimeout bounds the first query, whose silent nodes the status then names. It exceeds the minimum idle
+	// timeout of an RPC, so that the second query has a longer one.
 	requiredAnswerTimeout = 6 * time.Second
 	// confirmationPollInterval is how often a leader that waits for answers checks for a manual confirmation.
 	confirmationPollInterval = time.Second
 )
 
-// surveyOtherSites learns the epoch and the replicas' last transactions, for a primary whose server has started. The
+// queryReplicaPositions learns the epoch and the replicas' last transactions, for a primary whose server has started. The
 // files of this site may have been restored together with the database. So every replica must answer, unless the
 // process of a store has followed the log in this epoch.
-func (s *Service) surveyOtherSites(ctx context.Context, database databaseState, peers []rpc.Result[protocol.Description]) error {
+func (s *Service) queryReplicaPositions(ctx context.Context, database databaseState, peers []rpc.Result[protocol.Description]) error {
 	if database.row.State != control.StatePrimary || database.isStartConfirmed {
 		return nil
 	}
@@ -58,11 +58,11 @@ func (s *Service) hasFollowedLog(epoch uint64, peers []rpc.Result[protocol.Descr
 		slices.ContainsFunc(peers, func(peer rpc.Result[protocol.Description]) bool { return peer.Response.FollowedEpoch == epoch })
 }
 
-// surveyLogEnd is surveyOtherSites for a leader.
-func (l *leader) surveyLogEnd(ctx context.Context, database databaseState, peers []rpc.Result[protocol.Description]) error {
-	surveyCtx, cancel := l.cancelOnConfirmation(ctx)
+// queryLogEnd is queryReplicaPositions for a leader.
+func (l *leader) queryLogEnd(ctx context.Context, database databaseState, peers []rpc.Result[protocol.Description]) error {
+	queryCtx, cancel := l.cancelOnConfirmation(ctx)
 	defer cancel()
-	if err := l.surveyOtherSites(surveyCtx, database, peers); err != nil {
+	if err := l.queryReplicaPositions(queryCtx, database, peers); err != nil {
 		return err
 	}
 	cancel()
@@ -72,13 +72,13 @@ func (l *leader) surveyLogEnd(ctx context.Context, database databaseState, peers
 // cancelOnConfirmation returns a context that ends once the start is confirmed, so that capture resumes after a manual
 // confirmation.
 func (l *leader) cancelOnConfirmation(ctx context.Context) (context.Context, context.CancelFunc) {
-	surveyCtx, cancel := context.WithCancel(ctx)
+	queryCtx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	poller.Go(func() {
 		defer cancel()
 		var isConfirmed bool
 		var err error
-		for !isConfirmed && err == nil && host.Sleep(surveyCtx, confirmationPollInterval) == nil {
+		for !isConfirmed && err == nil && host.Sleep(queryCtx, confirmationPollInterval) == nil {
 			// Cancelling a query would close the connection that holds the lease.
 			err = l.lease.useConnection(ctx, queryTimeout, func(ctx context.Context, querier postgres.Querier) (err error) {
 				isConfirmed, err = fence.IsStartConfirmed(ctx, querier)
@@ -86,7 +86,7 @@ func (l *leader) cancelOnConfirmation(ctx context.Context) (context.Context, con
 			})
 		}
 	})
-	return surveyCtx, func() { cancel(); poller.Wait() }
+	return queryCtx, func() { cancel(); poller.Wait() }
 }
 
 // requireLogEnd makes every replica answer before a primary that may have been restored opens, unless every store of
@@ -118,7 +118,7 @@ func (l *leader) requireLogEnd(ctx context.Context, database databaseState, peer
 }
 
 // requireAnswers returns the result of newRefusal unless every replica answers askReplicas. Only the RPC idle timeout,
-// which adapts to a link's delay, bounds the second survey.
+// which adapts to a link's delay, bounds the second query.
 func (s *Service) requireAnswers(
 	ctx context.Context, database databaseState, peers []rpc.Result[protocol.Description], newRefusal func(silentNodes []string) error,
 ) error {

@@ -49,7 +49,7 @@ func (s *Service) confirmStartWithoutLog(ctx context.Context, querier postgres.Q
 		if err != nil || stored.Generation != 0 || s.log.GetTail().Generation != 0 {
 			return err
 		}
-		if err := s.surveyOtherSites(ctx, database, nil); err != nil {
+		if err := s.queryReplicaPositions(ctx, database, nil); err != nil {
 			return err
 		}
 		if known, _ := s.env.Topology.Get(); known.Phase != topology.PhaseIdle {

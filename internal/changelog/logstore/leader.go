@@ -63,7 +63,7 @@ func (l *leader) captureLog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := l.surveyLogEnd(ctx, database, peers); err != nil {
+		if err := l.queryLogEnd(ctx, database, peers); err != nil {
 			return err
 		}
 		// If the other store continued another history while this one was away, this records the divergence.

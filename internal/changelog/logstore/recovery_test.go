@@ -232,8 +232,8 @@ func TestRestartedFollowerDetectsSiteThatReturnedToAnEarlierState(t *testing.T) 
 				}),
 				errReceived,
 			)
-			cluster.WaitUntil("the witness is recorded", func() bool {
-				return cluster.Client.Witness.GetPoint(1, 1).Position == position
+			cluster.WaitUntil("the last received point is recorded", func() bool {
+				return cluster.Client.LastReceived.GetPoint(1, 1).Position == position
 			})
 			stopClient()
 

@@ -62,7 +62,7 @@ func (c *testCluster) startAgent(
 	require.NoError(c.T, err)
 	client := changelog.NewClient(env)
 	client.RegisterRetainedLog()
-	client.Witness.RecordPoint(last)
+	client.LastReceived.RecordPoint(last)
 	registerEmptyReport(env)
 	host.KnownTopologyEndpoint.Handle(env.Server, func(context.Context, rpc.Empty) (topology.State, error) {
 		return known, nil

@@ -27,7 +27,7 @@ func (state storeState) describeHead() protocol.Description {
 
 func (s *Service) handleDescribe(ctx context.Context, request protocol.DescribeRequest) (result protocol.Description, err error) {
 	s.recordFollower(request.After)
-	s.recordFollower(request.Witness)
+	s.recordFollower(request.LastReceivedPoint)
 	if request.Diverged.Generation != 0 {
 		s.recordDivergence(request.Diverged)
 	}
@@ -72,7 +72,7 @@ func (s *Service) handleFollow(ctx context.Context, request protocol.FollowReque
 			block, err = reader.ReadBlock()
 		}
 		if err == nil && after.Position == request.After.Position {
-			err = cmp.Or(s.checkHistory(request.After), s.checkHistory(request.Witness))
+			err = cmp.Or(s.checkHistory(request.After), s.checkHistory(request.LastReceivedPoint))
 		}
 		switch {
 		case err == nil:

@@ -44,8 +44,8 @@ type FollowRequest struct {
 	Through change.Position `json:"Through"`
 	// IncludesUnserved also requests the blocks that are appended but not yet served.
 	IncludesUnserved bool `json:"IncludesUnserved"`
-	// Witness, unless zero, is a transaction that the follower's node has received. It is checked like After.
-	Witness segment.Point `json:"witness,omitzero"`
+	// LastReceivedPoint, unless zero, is a transaction that the follower's node has received. It is checked like After.
+	LastReceivedPoint segment.Point `json:"last_received_point,omitzero"`
 	// Site is the follower's, for the accounting of the transfer.
 	Site string `json:"site,omitempty"`
 	// Previews is nil unless the follower requests them.
@@ -60,8 +60,8 @@ type DescribeRequest struct {
 	After               segment.Point `json:"After"`
 	// Diverged, unless zero, makes the leader start a later generation first.
 	Diverged segment.Point `json:"Diverged"`
-	// Witness is FollowRequest.Witness.
-	Witness segment.Point `json:"witness,omitzero"`
+	// LastReceivedPoint is FollowRequest.LastReceivedPoint.
+	LastReceivedPoint segment.Point `json:"last_received_point,omitzero"`
 }
 
 // Description is what a store holds.

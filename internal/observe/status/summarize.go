@@ -67,7 +67,7 @@ func Summarize(
 	cluster.Warnings = s.warnings.formatLines()
 	cluster.CutoverReady = len(cluster.Blockers) == 0
 
-	// Without either witness, the state can come from a coordinator's old disk.
+	// Without either report, the state can come from a coordinator's old disk.
 	if !hasQuorum && state.Phase == topology.PhaseRunning &&
 		!slices.ContainsFunc(nodes, func(node Node) bool { return node.Agent != nil || node.LogStore != nil }) {
 		cluster.PrimarySite = ""

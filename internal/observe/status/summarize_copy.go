@@ -53,8 +53,8 @@ func (s *summarizer) getVerification(shard, site string) verify.CopyStatus {
 }
 
 // isReportLate reports whether the call to a copy's agent timed out although the agent's stream to the verifier
-// is alive. A stream delivers messages over a link of any delay; a call needs several round trips. The
-// witnesses of the primary's agent are the replicas.
+// is alive. A stream delivers messages over a link of any delay; a call needs several round trips. For
+// the primary's agent, the streams of the replicas count.
 func (s *summarizer) isReportLate(shard, site string) bool {
 	isConnected := s.getVerification(shard, site).IsConnected
 	if site == s.state.PrimarySite {
