@@ -23,8 +23,8 @@ const objectRoundCount = 3
 var (
 	// crashPattern matches the description of a fault that crashes a server.
 	crashPattern = regexp.MustCompile(`^(failover |kill \S+ (` + onlyDatabaseOption + `|for))`)
-	// disconnectionPattern matches one that ends an agent's connections, which the agent cannot tell from a crash.
-	disconnectionPattern = regexp.MustCompile(`^(failover|kill|` + kindTerminate + `) `)
+	// disconnectionPattern matches one that ends an agent's connections, and captures the agent's name.
+	disconnectionPattern = regexp.MustCompile(`^(?:failover|kill|` + kindTerminate + `) (\S+)`)
 )
 
 // createObjectsSQL creates large objects and an unlogged table, each with a logged table that says what it must contain.
@@ -153,36 +153,46 @@ func (r *run) checkObjects(ctx context.Context) error {
 		r.recordLoss("the primary lacks the acknowledged large object %q", r.objects.bareContents[index])
 	}
 	r.coverage["large objects without a row"] = len(r.objects.bareContents)
-	hasCrashed, wasDisconnected := r.hasRecentFault(crashPattern), r.hasRecentFault(disconnectionPattern)
+	hasCrashed, disconnectedNodes := r.classifyRecentFaults()
 	r.objects.checkedAt = time.Now()
 	return errors.Join(err, r.checkBaskets(ctx, primaryDSN, hasCrashed), r.waitForEqualObjects(ctx, primaryDSN),
-		r.removeReplacedObjects(ctx, wasDisconnected))
+		r.removeReplacedObjects(ctx, disconnectedNodes))
 }
 
-// removeReplacedObjects follows the remedy in `status`. A replica may save an object only after a lost connection.
-func (r *run) removeReplacedObjects(ctx context.Context, wasDisconnected bool) (err error) {
+// removeReplacedObjects follows the remedy in `status`. Only the copies of disconnectedNodes may save an object.
+func (r *run) removeReplacedObjects(ctx context.Context, disconnectedNodes []string) (err error) {
 	const deleteSQL = "WITH deleted AS (DELETE FROM lagproof.replaced_large_object RETURNING 1) SELECT count(*) FROM deleted"
 	for site, endpoints := range r.endpoints.Shards[0].Copies {
 		var count int
 		err = errors.Join(err, queryRow(ctx, endpoints.DSN, deleteSQL, &count))
-		if r.coverage["large objects that a replica saved"] += count; count > 0 && !wasDisconnected {
+		if r.coverage["large objects that a replica saved"] += count; count > 0 && !slices.Contains(disconnectedNodes, endpoints.Node) {
 			r.losses = append(r.losses, checker.Violation{
 				Promise:     checker.PromiseRecovery,
-				Description: fmt.Sprintf("%s has saved %d large objects although no agent has lost its connection", site, count),
+				Description: fmt.Sprintf("%s has saved %d large objects although its agent lost no connection during a cutover", site, count),
 			})
 		}
 	}
 	return err
 }
 
-// hasRecentFault reports whether a fault of a copy that matches pattern has ended since the last checkObjects.
-func (r *run) hasRecentFault(pattern *regexp.Regexp) (isFound bool) {
+// classifyRecentFaults reports whether a server has crashed since the last checkObjects, and which agents have lost their
+// connections during a cutover since then.
+func (r *run) classifyRecentFaults() (hasCrashed bool, disconnectedNodes []string) {
 	r.updateHistory(func(h *history.History) {
-		isFound = slices.ContainsFunc(h.Faults, func(fault history.Fault) bool {
-			return fault.Shard != "" && fault.RecoveredAt.After(r.objects.checkedAt) && pattern.MatchString(fault.Description)
-		})
+		for _, fault := range h.Faults {
+			if fault.Shard == "" || !fault.RecoveredAt.After(r.objects.checkedAt) {
+				continue
+			}
+			hasCrashed = hasCrashed || crashPattern.MatchString(fault.Description)
+			match := disconnectionPattern.FindStringSubmatch(fault.Description)
+			if match != nil && slices.ContainsFunc(h.Cutovers, func(cutover history.Cutover) bool {
+				return cutover.StartedAt.After(r.objects.checkedAt) && cutover.StartedAt.Before(fault.RecoveredAt)
+			}) {
+				disconnectedNodes = append(disconnectedNodes, match[1])
+			}
+		}
 	})
-	return isFound
+	return hasCrashed, disconnectedNodes
 }
 
 // checkBaskets allows for PostgreSQL emptying an unlogged table when its server crashes or fails over.

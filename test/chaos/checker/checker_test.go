@@ -140,13 +140,19 @@ func (b *historyBuilder) applyAgain(site int) {
 	b.addCommit(site, func(commit *history.Commit) { commit.Row, commit.Digest = lost.Row, lost.Digest })
 }
 
-// buildValidHistory returns writes, a reported and repaired corruption, and a cutover to cloud-a.
-func buildValidHistory() *historyBuilder {
+// buildInitialHistory returns a write and a match in the first epoch.
+func buildInitialHistory() *historyBuilder {
 	b := &historyBuilder{now: time.Unix(0, 0), epoch: 1}
 	b.Disks, b.HasConverged = []history.Disk{{Site: "onprem"}, {Site: "cloud-a"}, {Site: "cloud-b"}}, true
 	b.addCommit(onprem, func(commit *history.Commit) { commit.ChangeCount = 1000 })
 	b.addTransaction("")
 	b.addVerdict(history.VerdictMatch)
+	return b
+}
+
+// buildValidHistory returns writes, a reported and repaired corruption, and a cutover to cloud-a.
+func buildValidHistory() *historyBuilder {
+	b := buildInitialHistory()
 	b.toggleCorruption()
 	b.addVerdict(history.VerdictMismatch)
 	b.toggleCorruption()
@@ -200,6 +206,48 @@ func TestFailoverMayLoseACorruptionOrAJustifiedPromotion(t *testing.T) {
 	builder.switchPrimary()
 	violations, _ := checker.Check(&builder.History)
 	require.Empty(t, violations)
+}
+
+func TestOnlyARollbackMayOmitASiteAndOnlyInItsInitialCopy(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isRollback, isAllowed bool
+		state                 string
+	}{
+		"rollback beside a copy":      {true, true, history.StateCopying},
+		"rollback beside a resync":    {true, false, history.StateResyncRequired},
+		"first cutover beside a copy": {false, false, history.StateCopying},
+	} {
+		builder := buildInitialHistory()
+		if test.isRollback {
+			builder = buildValidHistory()
+		}
+		builder.Cutovers = []history.Cutover{{ExitStatus: harness.ExitFailure, StartedAt: builder.advanceClock()}}
+		builder.addCommit(cloudB, func(commit *history.Commit) { commit.Row = history.PositionRow{State: test.state} })
+		builder.addTransaction("final", cloudB)
+		builder.switchPrimary()
+		violations, _ := checker.Check(&builder.History)
+		require.Equal(t, !test.isAllowed, hasViolation(violations, checker.PromiseNoGuess, "cloud-b had not reached"), name)
+	}
+}
+
+func TestPendingFenceExcusesOnlyEarlierWritesOfTheFirstEpoch(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		builder     *historyBuilder
+		fenceDelay  time.Duration
+		isViolation bool
+	}{
+		"before the fence": {buildInitialHistory(), time.Hour, false},
+		"after the fence":  {buildInitialHistory(), 0, true},
+		"after a cutover":  {buildValidHistory(), time.Hour, true},
+	} {
+		test.builder.FenceTimes = map[string]time.Time{"": test.builder.now.Add(test.fenceDelay)}
+		test.builder.epoch++
+		test.builder.addTransaction("")
+		violations, _ := checker.Check(&test.builder.History)
+		require.Equal(t, test.isViolation, hasViolation(violations, checker.PromiseFence, "committed a write of epoch"), name)
+	}
 }
 
 func TestDamagedFileExplainsOnlyItsOwnCorruption(t *testing.T) {
@@ -388,8 +436,13 @@ func TestEachInvalidHistoryViolatesItsPromise(t *testing.T) {
 		builder := buildValidHistory()
 		invalid.modify(builder)
 		violations, _ := checker.Check(&builder.History)
-		require.True(t, slices.ContainsFunc(violations, func(violation checker.Violation) bool {
-			return violation.Promise == invalid.promise && strings.Contains(violation.Description, invalid.expectedText)
-		}), "expected %s: %q in %v", invalid.promise, invalid.expectedText, violations)
+		require.True(t, hasViolation(violations, invalid.promise, invalid.expectedText),
+			"expected %s: %q in %v", invalid.promise, invalid.expectedText, violations)
 	}
+}
+
+func hasViolation(violations []checker.Violation, promise checker.Promise, text string) bool {
+	return slices.ContainsFunc(violations, func(violation checker.Violation) bool {
+		return violation.Promise == promise && strings.Contains(violation.Description, text)
+	})
 }
