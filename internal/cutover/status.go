@@ -66,8 +66,8 @@ func (s Status) ListBlockers(limits config.Cutover, state topology.State, site s
 		return []string{"the fence cannot be read: " + s.LastError}
 	case contradictsCoordinator(s.Fence, state):
 		return []string{fmt.Sprintf("the fence (%s) conflicts with the coordinator's decision on that attempt, after "+
-			"lagproof.force_decision; the open copies have the latest writes, so connect the applications to them, "+
-			"and follow \"Emergency SQL\" in docs/cutover.md", s.Fence)}
+			"lagproof force-decision; the open copies have the latest writes, so connect the applications to them, "+
+			"and follow \"Opening a closed fence\" in docs/cutover.md", s.Fence)}
 	case isPrimary && s.Fence.Mode == fence.ModeReplica && s.Fence.Phase != fence.PhaseReady:
 		return []string{fmt.Sprintf("the fence (%s) is a replica's, so this primary of epoch %d was restored from a "+
 			"backup that precedes its cutover; restore a later backup, or stop the databases of site %s, leave its log "+

@@ -13,7 +13,7 @@ import (
 )
 
 // Shard 0 has voted when every coordinator node dies, so no timeout may reopen it.
-func TestVotedShardWaitsForTheCoordinatorOrEmergencySQL(t *testing.T) {
+func TestVotedShardWaitsForTheCoordinatorOrAForcedDecision(t *testing.T) {
 	t.Parallel()
 	fixture := startCutoverFixture(t)
 	suspended := fixture.runUntilStep("vote", "5s")
@@ -33,14 +33,9 @@ func TestVotedShardWaitsForTheCoordinatorOrEmergencySQL(t *testing.T) {
 	voted := fixture.readFence(0, "onprem")
 	require.Equal(t, fence.PhaseVoted, voted.Phase)
 
-	configuration, err := config.Load(fixture.ConfigPath)
-	require.NoError(t, err)
-	for _, dsn := range []string{
-		configuration.Shards[0].Copies["cloud-a"], configuration.Shards[1].Copies["cloud-a"],
-		configuration.Shards[0].Copies["onprem"],
-	} {
-		pgtest.Exec(t, dsn, "SELECT lagproof.force_decision($1, 'aborted')", voted.Attempt)
-	}
+	require.Contains(t, fixture.MustRun("force-decision", "--dry-run").Stdout, "would be aborted")
+	require.Equal(t, voted, fixture.readFence(0, "onprem"))
+	fixture.MustRun("force-decision")
 	fixture.waitUntilWritable()
 	id := pgtest.QueryValue[int64](t, fixture.GetGatewayDSN(0), "SELECT id FROM write_probe()")
 	harness.WaitUntil(t, "replication continues without a coordinator", func() bool {
@@ -52,6 +47,7 @@ func TestVotedShardWaitsForTheCoordinatorOrEmergencySQL(t *testing.T) {
 		fixture.InjectFault("start", site+"-coordinator")
 	}
 	fixture.CutOver("cloud-a")
+	require.Contains(t, fixture.Run("force-decision").RequireExit(t, harness.ExitRefused).Stderr, "has a quorum")
 	fixture.stopAndVerify()
 }
 

@@ -64,7 +64,7 @@ func RecoverTopology(
 		if copyFence := report.Response.Fence; copyFence.Epoch > known.Epoch && !known.IsDecided(copyFence.Attempt) {
 			return fmt.Errorf("the fence of shard %s at site %s (%s) is ahead of epoch %d, the latest that any node "+
 				"knows; start every node and database or, if their disks are lost, connect the applications to the open "+
-				"copies of epoch %d and follow \"Emergency SQL\" in docs/cutover.md",
+				"copies of epoch %d and follow \"Opening a closed fence\" in docs/cutover.md",
 				report.Node.Shard, report.Node.Site, copyFence, known.Epoch, copyFence.Epoch)
 		}
 	}
