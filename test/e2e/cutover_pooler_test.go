@@ -63,7 +63,7 @@ func startPoolerFixture(t *testing.T) *poolerFixture {
 	f := &poolerFixture{t: t, directory: directory}
 	address := fmt.Sprintf("postgres://client@%s:%d/", loopback.Host, port.Number)
 	f.dsn = address + "app?sslmode=disable&default_query_exec_mode=simple_protocol"
-	script, err := filepath.Abs("../../scripts/pgbouncer-hook.sh")
+	script, err := filepath.Abs("../../deploy/pgbouncer-hook.sh")
 	require.NoError(t, err)
 	f.writeFile("hook", hookWrapper)
 	f.writeFile("users.txt", `"client" ""`+"\n")
