@@ -35,7 +35,24 @@ func newAcceptCommand(global *globalOptions) *cobra.Command {
 		Short: "Accept a difference that blocks a cutover, or list them",
 		Long: "What lagproof cannot prove equal blocks a cutover and a rollback until you accept it by name.\n" +
 			"An acceptance covers the present values, in every shard and site. The audit log and the report list it.\n" +
-			"Without a name, list the accepted names and the conditions that can be accepted.",
+			"Without a name, list the accepted names and the conditions that can be accepted.\n\n" +
+			"Each blocker shows its name. These are the common ones:\n" +
+			"  setting:NAME                   A setting that can affect results has another value on the target.\n" +
+			"  setting:data_checksums         Only the primary has data checksums. A rollback to the source is exempt.\n" +
+			"  collation:locale, :PROVIDER    The database's locale, or the version of icu, libc or builtin, differs.\n" +
+			"  encoding:NAME                  Release fe3df62 or 084bbd8 copied EUC_JP, EUC_JIS_2004 or EUC_TW text, which can\n" +
+			"                                 have changed a character. A scrub of the primary names such rows.\n" +
+			"  xid8:SCHEMA.TABLE.COLUMN       The column stores transaction IDs, which each server counts separately.\n" +
+			"  xml:SCHEMA.TABLE.COLUMN        A value can lose its default declaration and a leading newline, as with pg_dump.\n" +
+			"  materialized_view:SCHEMA.VIEW  The view has other rows on the target, or is too large to compare (64 MiB).\n" +
+			"  gateway:remote_logins          The gateways cannot apply the target's pg_hba.conf, and gateway.allowed_networks\n" +
+			"                                 is empty. Accept it only if every client is on a gateway's host.\n" +
+			"  freeze:pages                   The target has more unfrozen pages than autovacuum could freeze in time.\n" +
+			"  slot:NAME                      Another consumer's logical slot cannot move, or is to stay behind.\n" +
+			"  quarantine:unproven            A replica has saved rows that the primary may have lost.\n" +
+			"  large_object:on_replica        A replica has saved a large object that may exist nowhere else.\n" +
+			"  large_object:unscanned_target  A full scan of the target's large objects is too slow for the pause.\n" +
+			"  unlogged_table:SCHEMA.TABLE    The table is too large for the pause. Accepting empties it on the replicas.",
 		Example: "  lagproof accept\n  lagproof accept setting:TimeZone\n  lagproof accept --revoke setting:TimeZone",
 		RunE: func(command *cobra.Command, names []string) error {
 			return global.runWithSession(command, func(command *cobra.Command, session *session) error {

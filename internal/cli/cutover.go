@@ -32,7 +32,21 @@ func newCutoverCommand(global *globalOptions) *cobra.Command {
 		Long: "Wait for the preconditions, pause writes, prove that every copy matches and switch all shards\n" +
 			"together. The old primary becomes a verified replica, so a rollback is a cutover to it.\n\n" +
 			"Exit status 3 leaves the primary unchanged. Exit status 4 means that the decision is unknown\n" +
-			"or not yet applied everywhere; the nodes complete it by themselves, and the command can be repeated.",
+			"or not yet applied everywhere; the nodes complete it by themselves, and the command can be repeated.\n\n" +
+			"The target first warms its cache, for at most half of --timeout. No pause begins after --timeout, unless the\n" +
+			"attempt is less than 10 s old. A dry run creates and drops a slot on both sites, opens the gateways' connections\n" +
+			"to the target and times a checkpoint. A rehearsal exits with 0 if every step succeeded.\n\n" +
+			"With --json, timings has the duration of each part of the pause, and its slowest shard or gateway. Check these:\n" +
+			"  hold_gateway                        the application's open transactions\n" +
+			"  pause_hook, resume_hook             the pooler's open transactions, and the hooks' programs\n" +
+			"  close_fence, close_sequences, vote  direct writers, the number of sequences and the source's disks\n" +
+			"  close_undecoded, ready_undecoded    large objects and unlogged tables\n" +
+			"  close_log, commit                   the disks of the log stores and of the coordinators\n" +
+			"  match                               the slowest replica\n" +
+			"  match_channels                      the number of sessions\n" +
+			"  match_versions, match_recheck       DDL or role changes during the attempt\n" +
+			"  ready_apply, ready_fence,\n" +
+			"  open_fence, gateway_backlog         the target's lag, processors and disks",
 		Example: "  lagproof cutover --to cloud-a --dry-run\n" +
 			"  lagproof cutover --to cloud-a --rehearse\n" +
 			"  lagproof cutover --to cloud-a --timeout 10m --max-pause 1s",

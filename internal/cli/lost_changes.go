@@ -19,7 +19,9 @@ func newLostChangesCommand(global *globalOptions) *cobra.Command {
 		Short: "Export the transactions that a promotion or a restore of the primary left out",
 		Long: "Write each change that the old primary committed and no survivor received to stdout, as one line of JSON,\n" +
 			"in commit order for each shard. A shard that has not returned, " +
-			"or whose changes are incomplete, is an error.",
+			"or whose changes are incomplete, is an error.\n\n" +
+			"A change with a value that is not UTF-8 has \"is_hex\": true, and all its values in hexadecimal. A prepared\n" +
+			"transaction has one line with \"operation\": \"prepare\", its gid and its tables, but not its rows.",
 		Args: cobra.NoArgs,
 	}
 	shard := command.Flags().String("shard", "", "select only this `shard`")

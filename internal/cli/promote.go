@@ -46,7 +46,15 @@ func newPromoteCommand(global *globalOptions) *cobra.Command {
 		Long: "Show the last position that survives in each shard, and exit with status 3. With --accept-data-loss,\n" +
 			"bring every survivor to that position, prove them equal, and make SITE the primary of a new epoch.\n\n" +
 			"Exit status 3 leaves the primary unchanged. Exit status 1 means that SITE is the primary and a copy differs\n" +
-			"from it, and 4 that the decision is unknown or not yet applied and verified. The command can be repeated.",
+			"from it, and 4 that the decision is unknown or not yet applied and verified. The command can be repeated.\n\n" +
+			"A promotion needs a coordinator quorum, no undecided cutover, a response from every other site and a log store\n" +
+			"at SITE. The primary must be unreachable from start to end; a server that refuses the login or a required TLS\n" +
+			"counts as reachable. If SITE has rejected a row or a statement of the log, a site that has done so too cannot\n" +
+			"confirm it.\n\n" +
+			"Each sequence skips --sequence-margin values plus an estimate of the lost ones, but at most half of the range\n" +
+			"that remains to it and to its columns. That range allows for a check against a constant, for text constants\n" +
+			"joined with || or concat in a default, and for lpad, rpad, left, right, to_char or a cast directly around\n" +
+			"nextval.",
 		Example: "  lagproof promote --to cloud-a\n  lagproof promote --to cloud-a --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE:    global.withSession(options.run),

@@ -45,7 +45,10 @@ func (o *quarantineOptions) newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "restore FILE", Short: "Write exported rows to the primary", Args: cobra.ExactArgs(1),
 		Long: "Read lines of 'quarantine export' for one site, and insert each row whose key the primary lacks.\n" +
-			"Pass only the rows that the primary has lost: the application may have deleted the others.",
+			"Pass only the rows that the primary has lost: the application may have deleted the others.\n\n" +
+			"The command first rebuilds the table's indexes, and then blocks its writers for each 1,000 rows. It runs no\n" +
+			"trigger, but checks foreign keys. A column that was added since gets its default. A standby that still has the\n" +
+			"primary's lost page then has those rows twice, which the scrub reports with the remedy.",
 		Example: "  lagproof quarantine export --site cloud-a --unproven >rows.jsonl\n  lagproof quarantine restore lost.jsonl",
 	}
 	overwrites := command.Flags().Bool("overwrite", false, "also replace the primary's row with the same key")

@@ -53,7 +53,8 @@ func newRegionCommand(options *globalOptions) *cobra.Command {
 		Short: "Run check on a site of the configuration, and start copying to it",
 		Long: "For a new site, first add it and its nodes to the configuration, create their certificates with\n" +
 			"init --certificates-only, start them, and restart the other nodes one at a time. A node that is only\n" +
-			"a gateway needs no restart until you cut over to the new site.",
+			"a gateway needs no restart until you cut over to the new site. A rollback does not wait for a site\n" +
+			"that is in its initial copy, and its report omits that site.",
 		Args: cobra.ExactArgs(1),
 		PreRunE: func(command *cobra.Command, arguments []string) error {
 			return options.runWithSession(command, func(command *cobra.Command, session *session) error {

@@ -38,7 +38,8 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 		Short: "Repair open mismatches and wait",
 		Long: "Replace the rows that differ, and wait until they match. Overwritten rows go to the quarantine.\n" +
 			"The primary is the donor, unless it is the outlier; --from then names the copy that is right.\n" +
-			"Exit status: 0 nothing is left to repair; 3 some rows need a decision, or --timeout passed.",
+			"Exit status: 0 nothing is left to repair; 3 some rows need a decision, or --timeout passed; 4 some rows\n" +
+			"cannot be written.",
 		Example: "  lagproof repair --dry-run\n  lagproof repair --from cloud-a",
 		Args:    cobra.NoArgs,
 	}

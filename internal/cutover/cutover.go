@@ -7,6 +7,19 @@
 //
 // A promotion is an attempt without the source: the Operator plans where the surviving log ends, and the
 // survivors are proved equal there.
+//
+// The shards need not meet the preconditions at the same instant. A dry run delays no client, so it installs no pending
+// fence. An attempt aborts if a gateway needs more than 30 s to connect to the target, and the gateways keep those
+// connections for the next one. An unreachable gateway only delays the start of the pause, because the fence refuses
+// its clients' writes.
+//
+// Before the pause, the gateways hold each session or role of whose ended transactions at least a quarter took a second
+// or more, or ran DDL. If another long transaction begins just before the pause, the attempt aborts after 0.4 s. See
+// journal/decisions/staged-hold.md.
+//
+// When the old primary learns of a promotion, its node terminates the client sessions, disables the subscriptions and
+// rolls back the prepared transactions. The site rejoins only after each transaction that lagproof's role may not end
+// has ended.
 package cutover
 
 import (

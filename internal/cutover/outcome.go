@@ -23,7 +23,7 @@ type Outcome struct {
 	// StepMilliseconds maps each action of the pause, and "open", to the time from the start of the
 	// pause until the driver saw it finished on every shard. It is empty if the driver was lost.
 	StepMilliseconds map[protocol.Action]int64 `json:"step_milliseconds,omitempty"`
-	// Timings has the duration of each action and of its parts, across the shards; docs/cutover.md lists them.
+	// Timings has the duration of each action and of its parts, across the shards; lagproof cutover --help lists them.
 	Timings map[string]Timing `json:"timings,omitempty"`
 	// MovedSlots is set by the command, from Operator.WaitForMovedSlots.
 	MovedSlots []MovedSlot `json:"moved_slots,omitempty"`

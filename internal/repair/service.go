@@ -5,6 +5,21 @@
 // marker's position. The replica's applier stops at the marker while the proven rows are written.
 //
 // The primary's agent directs every repair, also that of the primary itself from a replica.
+//
+// A repair of a replica briefly reads up to 256 rows of the primary FOR SHARE. A table with many differing rows is
+// copied range by range on four connections. Storage damage is followed by a reindex, unless only a value is wrong in a
+// row that has not been written since the first scrub.
+//
+// In a resync, a row provably was not written in the gap if the gap's complete WAL lacks it, or if its xmin precedes
+// the gap. The proof of a write holds for a whole table (journal/decisions/resync-evidence.md), and is missing if:
+//
+//   - the gap's WAL is unavailable;
+//   - the table was truncated or rewritten, its columns or key changed, or the primary's digest index was lost;
+//   - the WAL does not name the deleted keys, and the table's row count is wrong.
+//
+// With the gap's WAL, the primary reads a whole table only if the gap removed rows whose keys the WAL does not name, or
+// if a table without a key is updated meanwhile. Replicas that miss the same changes share those reads, and a restart,
+// a failover or a further gap with WAL keeps their progress.
 package repair
 
 import (

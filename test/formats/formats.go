@@ -1,4 +1,16 @@
 // Package formats finds, by type-checking the source, every type that lagproof stores or transmits.
+//
+// Every release's stored data must stay readable, which this package and test/e2e/upgrade_test.go check. To change a
+// format:
+//
+//   - For a relation of schema lagproof, add internal/schema/migrations/sql/NNNN_topic.sql.
+//   - For a function or an event trigger, edit its SQL, and drop an old signature in a migration. The first such change
+//     of a release needs a migration, even an empty one. Keep what the previous release's gateway calls.
+//   - For a DDL marker, keep replaying the old form, which can still be in a log.
+//   - For a field of a stored record or of JSON output, add a tagged key whose zero value is safe. Never change a
+//     released key.
+//   - For a message or an endpoint, raise version.Protocol once per release.
+//   - For any digest value, raise version.Digest and version.Protocol.
 package formats
 
 import (

@@ -2,6 +2,17 @@
 //
 // The WAL of the gap names the rows that it removed and the locations of those that it left. The snapshot of the new slot has
 // the values of the latter. So the result has no row that the gap did not write, and cannot spread damage to another.
+//
+// The replicas apply that transaction like any other, except that one in its initial copy resynchronizes. All do so if:
+//
+//   - the WAL is gone, back to the first write of the oldest transaction in the gap, or physical replication is
+//     refused;
+//   - the gap has DDL, a rewrite, a repair of the primary or over 32 million writes, or DDL alters one of its tables
+//     while the rows are read;
+//   - the gap removes a key that cannot be read from the WAL. Under REPLICA IDENTITY FULL every column is part of the
+//     key. Integers, numeric, boolean, uuid, bytea, json, text, dates, time, timestamps, enums and domains over them
+//     can be read, unless the value is compressed, or is non-ASCII in another encoding than UTF-8;
+//   - the primary was restored, or has lost a row that the gap wrote.
 package gapfill
 
 import (

@@ -3,6 +3,10 @@
 // One transaction fences the database, gives it the copy's identity and compares its schema. The copy then starts in a
 // resync, which hashes its rows, moves those that differ, and ends at the first match. No row is trusted before that.
 // A physical standby of the primary is promoted first, at a position from which the log continues it.
+//
+// It has inherited the primary's fence, so it refuses writes from its promotion on. The adoption rolls back its
+// inherited prepared transactions and drops its unfinished indexes; the log supplies whichever of these the primary
+// completes.
 package adopt
 
 import (

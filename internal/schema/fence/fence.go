@@ -5,6 +5,23 @@
 // the fence is open with a constant (shortcut.sql). The row in lagproof.fence determines both, and
 // records the copy's part in the latest cutover attempt. The methods of State are the only transitions
 // of that row, and perform no I/O.
+//
+// With the shortcut, a write statement reads two settings and takes no lock, which adds 11 µs to a one-row transaction
+// of 86 µs. Reading the sequences adds 38 µs, and the deferred commit check 180 µs (go test -run - -bench
+// UpdateTransaction, on three virtual Xeon cores). The trigger reads the sequences:
+//
+//   - for up to a second after a start of the server or a cutover attempt, and longer if the agent is down;
+//   - for writes without an epoch, which it records. At hundreds a second only one session in 256 does that, so status
+//     names a direct writer for up to 3 s longer;
+//   - if PUBLIC may not use schema lagproof.
+//
+// PostgreSQL has no trigger for roles, so a gateway checks the fence before each statement that changes a role or a
+// membership. If that statement follows a COMMIT or a transaction mode in its query string, the check needs one more
+// connection as lagproof's role.
+//
+// With more than 100 sequences, a close only locks those that are neither CYCLE nor unlogged, on up to 24 connections.
+// That costs the source 60 µs each, plus 55 µs for each 1,000 of max_connections. They are narrowed seconds later; if
+// the agent or the server stops meanwhile, setval succeeds on them until the agent returns.
 package fence
 
 import (

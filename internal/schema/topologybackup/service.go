@@ -1,5 +1,7 @@
 // Package topologybackup keeps the topology in the database of each copy that can be a primary, and recovers it.
 // The nodes' disks can be empty or old while that database has opened in a later epoch.
+//
+// Recovering from that backup needs one node, of any site, that has kept its data directory.
 package topologybackup
 
 import (
