@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
 	"lagproof.dev/lagproof/internal/pg/dialect"
@@ -38,6 +39,8 @@ type pairFixture struct {
 	t                testing.TB
 	cluster          *hosttest.Cluster
 	primary, replica copyFixture
+	// third is a replica that is no target of a cutover. It exists only with pairOptions.hasThirdCopy.
+	third copyFixture
 }
 
 type pairOptions struct {
@@ -46,14 +49,19 @@ type pairOptions struct {
 	primaryOptions, replicaOptions []pgtest.Option
 	// usesMigrator gives the agents a role that is no superuser.
 	usesMigrator bool
+	hasThirdCopy bool
 }
 
 func startPair(t testing.TB, options pairOptions) *pairFixture {
 	pair := &pairFixture{t: t}
 	pair.primary.Server, pair.replica.Server = pgtest.Start(t, options.primaryOptions...), pgtest.Start(t, options.replicaOptions...)
+	copies := []*copyFixture{&pair.primary, &pair.replica}
+	if options.hasThirdCopy {
+		pair.third.Server, copies = pgtest.Start(t), append(copies, &pair.third)
+	}
 	var sites []hosttest.Site
-	for index, server := range []*pgtest.Server{pair.primary.Server, pair.replica.Server} {
-		site := hosttest.Site{Name: []string{"old", "new"}[index], DSN: server.DSN()}
+	for index, server := range copies {
+		site := hosttest.Site{Name: []string{"old", "new", "third"}[index], DSN: server.DSN()}
 		setupSQL := rolesSQL + options.schemaSQL
 		if options.usesMigrator {
 			site.DSN = server.GetRoleDSN("migrator", "secret")
@@ -66,16 +74,17 @@ func startPair(t testing.TB, options pairOptions) *pairFixture {
 	pair.cluster = hosttest.NewCluster(t, sites...)
 	for index, site := range sites {
 		connection := pgtest.Connect(t, site.DSN)
-		state := []control.State{control.StatePrimary, control.StateStreaming}[index]
+		state := []control.State{control.StatePrimary, control.StateStreaming}[min(index, 1)]
 		script := control.GetInstallSQL(state) + fence.BuildInstallSQL(fence.Options{IsPrimary: index == 0}) + ddl.BuildInstallSQL()
 		_, err := connection.Exec(t.Context(), dialect.GetVersion(connection.PgConn()).Adapt(script)+
 			control.BuildIdentitySQL(pair.cluster.Environments[site.Name+"-0"].GetOwnCopyIdentity())+"; CREATE PUBLICATION lagproof")
 		require.NoError(t, err)
 	}
 	pair.cluster.UpdateTopology(func(state *topology.State) { state.Phase = topology.PhaseRunning })
-	pair.primary.service, pair.replica.service = pair.newService("old-0"), pair.newService("new-0")
-	pair.primary.start(t)
-	pair.replica.start(t)
+	for index, site := range sites {
+		copies[index].service = pair.newService(site.Name + "-0")
+		copies[index].start(t)
+	}
 	return pair
 }
 
@@ -146,6 +155,26 @@ func (p *pairFixture) runAttempt(beforeVote func()) error {
 	}
 	beforeVote()
 	return p.primary.service.CheckSeal(p.t.Context(), attempt)
+}
+
+// commitCutover makes the replica the primary, and runs beforeFollowing before the former primary follows it.
+func (p *pairFixture) commitCutover(beforeFollowing func()) {
+	const attempt = 1
+	p.cluster.UpdateTopology(func(state *topology.State) {
+		require.NoError(p.t, state.BeginCutover(topology.Cutover{Attempt: attempt, TargetSite: "new"}))
+	})
+	sums, err := p.primary.service.Seal(p.t.Context(), attempt)
+	require.NoError(p.t, err)
+	require.NoError(p.t, p.replica.service.Prove(p.t.Context(), attempt, sums))
+	require.NoError(p.t, p.primary.service.CheckSeal(p.t.Context(), attempt))
+	p.cluster.UpdateTopology(func(state *topology.State) {
+		require.NoError(p.t, state.CommitCutover(attempt, map[string]change.Position{hosttest.ShardName: 1}))
+	})
+	p.primary, p.replica = p.replica, p.primary
+	beforeFollowing()
+	pgtest.Exec(p.t, p.primary.DSN(), "UPDATE lagproof.position SET state = 'primary', position = NULL; UPDATE lagproof.fence SET mode = 'open', epoch = 2")
+	pgtest.Exec(p.t, p.replica.DSN(),
+		"UPDATE lagproof.position SET state = 'streaming', position = applied_position; UPDATE lagproof.fence SET mode = 'replica'")
 }
 
 // requireProof requires that the copies are equal at the moment at which the proof says so.

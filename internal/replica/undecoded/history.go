@@ -152,5 +152,5 @@ func (s *Service) adoptVotedObjects(ctx context.Context, known topology.State) e
 	if err != nil || !isProved {
 		return err
 	}
-	return s.saveOrigin(ctx, origin{epoch: known.Epoch}, c.index.listAgreedEntries())
+	return s.saveOrigin(ctx, origin{epoch: known.Epoch, horizon: cutoverHorizon}, c.index.listAgreedEntries())
 }

@@ -1,6 +1,7 @@
 package undecoded
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -17,6 +18,9 @@ const (
 	evidenceOffset = -1
 	// horizonAge exceeds the time for which a visible commit can be missing from an index.
 	horizonAge = 10 * time.Second
+	// cutoverHorizon is the horizon of a replica that has completed no round since a cutover. No transaction has this ID. The
+	// new primary's lagproof.copied_large_object takes the place of a horizon, because it has the state at the cutover.
+	cutoverHorizon = 1
 )
 
 // evidence describes one key on the primary.
@@ -27,15 +31,24 @@ type evidence struct {
 	hasRemnant bool
 	// coversPages is false if the primary's role cannot read pg_largeobject.
 	coversPages bool
+	// isWrittenSinceCopy is true if latestXID is later than the transaction in which the primary, as a replica, last copied the object.
+	isWrittenSinceCopy bool
+	// copiedDigest identifies the content that it copied then, and is nil if it copied none.
+	copiedDigest []byte
 }
 
 // evidenceSQL takes a query for the xmin of each page of the object with the ID key.
 const evidenceSQL = `
-	SELECT key, CASE WHEN metadata.xmin IS NOT NULL THEN (
-			SELECT xmin FROM (SELECT metadata.xmin UNION ALL %[1]s) AS written ORDER BY age(xmin) LIMIT 1) ELSE '0' END,
+	SELECT key, coalesce(latest.xid, '0'),
 		metadata.xmin IS NULL AND EXISTS (%[1]s UNION ALL SELECT xmin FROM pg_shdepend
-			WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND classid = 'pg_largeobject'::regclass AND objid = key)
-	FROM unnest($1::oid[]) AS key LEFT JOIN LATERAL (SELECT xmin FROM pg_largeobject_metadata WHERE oid = key OFFSET 0) AS metadata ON true`
+			WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND classid = 'pg_largeobject'::regclass AND objid = key),
+		coalesce(age(latest.xid) < age(coalesce(copied.xmin, (SELECT xmin FROM lagproof.large_object_origin))), false), copied.digest
+	FROM unnest($1::oid[]) AS key
+	LEFT JOIN LATERAL (SELECT xmin FROM pg_largeobject_metadata WHERE oid = key OFFSET 0) AS metadata ON true
+	LEFT JOIN LATERAL (SELECT xmin, digest FROM lagproof.copied_large_object WHERE object_id = key OFFSET 0) AS copied ON true
+	LEFT JOIN LATERAL (
+		SELECT xid FROM (SELECT metadata.xmin UNION ALL %[1]s) AS written (xid)
+		WHERE metadata.xmin IS NOT NULL ORDER BY age(xid) LIMIT 1) AS latest ON true`
 
 func readEvidence(ctx context.Context, transaction pgx.Tx, keys []uint64, visit func(item) error) error {
 	var read evidence
@@ -48,12 +61,13 @@ func readEvidence(ctx context.Context, transaction pgx.Tx, keys []uint64, visit 
 	}
 	var objectID uint32
 	rows, _ := transaction.Query(ctx, fmt.Sprintf(evidenceSQL, pagesSQL), convertToObjectIDs(keys))
-	_, err := pgx.ForEachRow(rows, []any{&objectID, &read.latestXID, &read.hasRemnant}, func() error {
-		encoded, err := binary.Append(binary.BigEndian.AppendUint32(nil, read.latestXID), binary.BigEndian, []bool{read.hasRemnant, read.coversPages})
+	_, err := pgx.ForEachRow(rows, []any{&objectID, &read.latestXID, &read.hasRemnant, &read.isWrittenSinceCopy, &read.copiedDigest}, func() error {
+		encoded, err := binary.Append(binary.BigEndian.AppendUint32(nil, read.latestXID), binary.BigEndian,
+			[]bool{read.hasRemnant, read.coversPages, read.isWrittenSinceCopy})
 		if err != nil {
 			return err
 		}
-		return visit(item{Key: uint64(objectID), Offset: evidenceOffset, Values: [][]byte{encoded}})
+		return visit(item{Key: uint64(objectID), Offset: evidenceOffset, Values: [][]byte{encoded, read.copiedDigest}})
 	})
 	if err != nil {
 		return fmt.Errorf("read the row versions of large objects: %w", err)
@@ -62,25 +76,30 @@ func readEvidence(ctx context.Context, transaction pgx.Tx, keys []uint64, visit 
 }
 
 func decodeEvidence(encoded item) (evidence, error) {
-	const encodedSize = 6
-	if len(encoded.Values) != 1 || len(encoded.Values[0]) != encodedSize {
+	const encodedSize = 7
+	if len(encoded.Values) != 2 || len(encoded.Values[0]) != encodedSize {
 		return evidence{}, fmt.Errorf("the evidence of large object %d is malformed", encoded.Key)
 	}
 	data := encoded.Values[0]
-	return evidence{binary.BigEndian.Uint32(data), data[4] != 0, data[5] != 0}, nil
+	return evidence{binary.BigEndian.Uint32(data), data[4] != 0, data[5] != 0, data[6] != 0, encoded.Values[1]}, nil
 }
 
 // provesWrite reports whether the application has removed or written the object since horizon, which is 0 if unknown.
-func (e evidence) provesWrite(horizon uint64) bool {
-	if e.latestXID == 0 {
+// own is the replica's digest of the object.
+func (e evidence) provesWrite(horizon uint64, own digest) bool {
+	switch {
+	case e.latestXID == 0:
 		return !e.hasRemnant
+	case horizon == cutoverHorizon:
+		// A digest that differs shows a change on the former primary, whose evidence the new one has examined.
+		return e.isWrittenSinceCopy || e.copiedDigest != nil && !bytes.Equal(e.copiedDigest, own.encodeContent())
 	}
 	return horizon > 0 && int32(e.latestXID-uint32(horizon)) >= 0
 }
 
 // isConclusive reports whether the absence of that proof means that there was no write.
 func (e evidence) isConclusive(horizon uint64) bool {
-	return e.latestXID == 0 || horizon > 0 && e.coversPages
+	return e.latestXID == 0 || e.coversPages && (horizon > cutoverHorizon || horizon == cutoverHorizon && e.copiedDigest != nil)
 }
 
 // horizonClock yields a transaction ID before which every write of the primary is in its index.

@@ -133,7 +133,7 @@ func (o *objectStore) removeObjects(
 			return err
 		case !isStored:
 			continue
-		case primary.provesWrite(o.followedHorizon):
+		case primary.provesWrite(o.followedHorizon, own):
 			digests = append(digests, own.encodeContent())
 		case primary.isConclusive(o.followedHorizon):
 			digests = append(digests, []byte{})

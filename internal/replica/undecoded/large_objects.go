@@ -45,7 +45,7 @@ type objectStore struct {
 	// roleNames and commentVersions are the parts of the digests that the tracker does not cover.
 	roleNames, commentVersions map[uint32]string
 	clock                      horizonClock
-	// followedHorizon is the primary's horizon up to which a replica has every write, or 0.
+	// followedHorizon is the primary's horizon up to which a replica has every write, cutoverHorizon or 0.
 	followedHorizon uint64
 	// rereadKey is the last object that rereadObjects has read.
 	rereadKey      uint32

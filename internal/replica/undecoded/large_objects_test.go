@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -179,6 +180,28 @@ func TestReplicaSavesWhatThePrimaryHasLostToDamage(t *testing.T) {
 			pair.waitUntilEqual()
 			require.Equal(t, []uint32{40, 198, 199}, pair.listReplacedObjects())
 		})
+	}
+}
+
+func TestReplicasTellAnEmptiedObjectFromDamageAroundACutover(t *testing.T) {
+	t.Parallel()
+	pair := startPair(t, pairOptions{dataSQL: objectsSQL, hasThirdCopy: true})
+	third := &pairFixture{t: t, primary: pair.primary, replica: pair.third}
+	pair.waitUntilHorizonIsFollowed()
+	third.waitUntilHorizonIsFollowed()
+	const emptySQL = "SELECT lo_unlink(%d), lo_create(%[1]d), lo_truncate(lo_open(%d, 131072), 2048)"
+	resumeThird := sync.OnceFunc(third.replica.pause())
+	defer resumeThird()
+	pgtest.Exec(t, pair.primary.DSN(), fmt.Sprintf(emptySQL, 50, 190)+", lo_unlink(52)")
+	pair.commitCutover(func() {
+		pgtest.Exec(t, pair.primary.DSN(), fmt.Sprintf(emptySQL, 51, 191)+", lo_create(52); DELETE FROM pg_largeobject WHERE (loid, pageno) = (199, 3)")
+		pair.primary.Restart(t)
+	})
+	resumeThird()
+	third.primary = pair.primary
+	for _, follower := range []*pairFixture{pair, third} {
+		follower.waitUntilEqual()
+		require.Equal(t, []uint32{199}, follower.listReplacedObjects())
 	}
 }
 

@@ -181,7 +181,7 @@ func (s *Service) followHistory(ctx context.Context, known topology.State, c *co
 	case response.HasLostHistory || !isContinued(known, followed.epoch, s.environment.Node.Site):
 		copied, next.history, s.follower.completedEpoch = c.index.listAgreedEntries(), response.History, 0
 	case followed.epoch != known.Epoch:
-		next.history = response.History
+		next.history, next.horizon = response.History, cutoverHorizon
 	case s.follower.completedEpoch == known.Epoch:
 		next.horizon = s.follower.completedHorizon
 	default:
