@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
-	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/test/harness"
 	"lagproof.dev/lagproof/test/oracle"
 )
@@ -54,19 +52,9 @@ func waitForStandbySlot(t *testing.T, cluster *harness.Cluster, site, slotPrefix
 	standbyDSN := configuration.Shards[0].Copies[site]
 	harness.WaitUntil(t, "the standby has the slot", func() bool {
 		pgtest.Exec(t, cluster.GetDSN(0, site), "SELECT pg_log_standby_snapshot()")
-		// A conflict with recovery can end any session of a standby, also during its login.
-		standby, err := pgx.Connect(t.Context(), selectStandby(t, standbyDSN))
-		var hasSlot bool
-		if err == nil {
-			defer postgres.Close(standby)
-			err = standby.QueryRow(t.Context(),
-				"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ $1 AND NOT temporary AND "+
-					"NOT to_jsonb(pg_replication_slots) @> '{\"synced\": false}')", slotPrefix).Scan(&hasSlot)
-		}
-		if err != nil {
-			require.ErrorContains(t, err, "conflict with recovery")
-		}
-		return hasSlot
+		return pgtest.QueryValue[bool](t, selectStandby(t, standbyDSN),
+			"SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name ^@ $1 AND NOT temporary AND "+
+				"NOT to_jsonb(pg_replication_slots) @> '{\"synced\": false}')", slotPrefix)
 	})
 }
 

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
 
@@ -21,8 +23,11 @@ var errPromoted = errors.New("the standby has been promoted")
 // standbySlot is one slot on one standby.
 type standbySlot struct {
 	primary, standby *pgx.Conn
-	name             string
-	canLogSnapshot   bool
+	// database and address identify the standby.
+	database       postgres.Database
+	address        string
+	name           string
+	canLogSnapshot bool
 	// canKeepSlotsSQL is the result of control.FormatCanKeepSlots.
 	canKeepSlotsSQL string
 	// A slot that starts near a DDL statement can decode the next transactions with the table's former definition. The
@@ -42,7 +47,7 @@ const (
 	dropSQL = `
 		SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
 		WHERE slot_name IN ($1, $2) AND (wal_status = 'lost' OR $3) AND (temporary OR NOT active) AND pg_is_in_recovery()`
-	createSQL  = `SELECT lsn::text FROM pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)`
+	createSQL  = `SELECT lsn::text FROM pg_copy_logical_replication_slot($1, $2, temporary => true)`
 	advanceSQL = `
 		SELECT pg_replication_slot_advance(slot_name, target_lsn)
 		FROM pg_replication_slots, least($3::text::pg_lsn, pg_last_wal_replay_lsn()) AS target_lsn
@@ -111,12 +116,24 @@ func (s *standbySlot) hastenSynchronization(ctx context.Context) error {
 	}
 }
 
+// createCandidate copies a slot that a WAL sender has created. The creation waits for the replay, and in an SQL statement it
+// would hold a snapshot, for which the replay can wait in turn until max_standby_streaming_delay.
 func (s *standbySlot) createCandidate(ctx context.Context) error {
+	sender, err := postgres.ConnectToStandbyWALSender(ctx, s.database, s.address, component)
+	if err != nil {
+		return err
+	}
+	defer postgres.Close(sender)
 	group, ctx := errgroup.WithContext(ctx)
 	waitCtx, stopWaiting := context.WithCancel(ctx)
 	group.Go(func() error {
 		defer stopWaiting()
-		return s.standby.QueryRow(ctx, createSQL, s.candidateName).Scan(&s.candidateStartLSN)
+		created, err := pglogrepl.CreateReplicationSlot(ctx, sender, s.name+"_initial", "pgoutput",
+			pglogrepl.CreateReplicationSlotOptions{Temporary: true, SnapshotAction: "NOEXPORT_SNAPSHOT"})
+		if err != nil {
+			return err
+		}
+		return s.standby.QueryRow(ctx, createSQL, created.SlotName, s.candidateName).Scan(&s.candidateStartLSN)
 	})
 	group.Go(func() (err error) {
 		for err == nil && host.Sleep(waitCtx, creationSnapshotInterval) == nil {

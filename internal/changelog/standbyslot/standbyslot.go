@@ -88,7 +88,7 @@ func (s *Service) maintainSlot(ctx context.Context, address, name string) (time.
 	}
 	defer postgres.Close(primary)
 	slot := &standbySlot{
-		primary: primary, standby: standby, name: name, candidateName: name + "_candidate",
+		primary: primary, standby: standby, database: s.env.GetDatabase(), address: address, name: name, candidateName: name + "_candidate",
 		canKeepSlotsSQL: control.FormatCanKeepSlots(s.env.Config.Schema.AllowUnlimitedSlotSize),
 	}
 	takeStep := slot.synchronize

@@ -75,6 +75,16 @@ func ConnectToStandby(ctx context.Context, database Database, address, component
 	return pgx.ConnectConfig(ctx, config.ConnConfig)
 }
 
+// ConnectToStandbyWALSender is ConnectToStandby for the commands of logical replication.
+func ConnectToStandbyWALSender(ctx context.Context, database Database, address, component string) (*pgconn.PgConn, error) {
+	config, err := parseStandbyConfig(database, address, component)
+	if err != nil {
+		return nil, err
+	}
+	config.ConnConfig.RuntimeParams["replication"] = "database"
+	return pgconn.ConnectConfig(ctx, &config.ConnConfig.Config)
+}
+
 // ConnectToFirstStandby is ConnectToStandby for the first host in the connection string.
 func ConnectToFirstStandby(ctx context.Context, database Database, component string) (*pgx.Conn, error) {
 	config, err := pgconn.ParseConfig(database.DSN)
