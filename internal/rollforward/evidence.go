@@ -32,7 +32,7 @@ type evidence struct {
 	canDecode bool
 	// switchLSN is where the primary left the anchor's timeline, or zero if it did not.
 	switchLSN change.LSN
-	// isSwitchUnknown is set if it did, and the server does not tell where. Only the slot is then evidence.
+	// isSwitchUnknown is set if it did, and the server does not tell where.
 	isSwitchUnknown bool
 	// replayLSN is the end of the WAL that this run of the server replayed, if the anchor is of an earlier run. The
 	// primary holds no logged transaction from there on.
@@ -114,6 +114,10 @@ func (r *attempt) proveContinuity(ctx context.Context, prefersSlot bool) error {
 	case found.isSwitchUnknown && found.canDecode:
 		return r.decodeEnd(ctx)
 	case found.isSwitchUnknown:
+		// The replay of a promoted standby ends at its switch, and a standby has loggedLSN before a store logs a transaction.
+		if endLSN < min(found.loggedLSN, found.replayLSN) {
+			return nil
+		}
 		return errUnproven
 	case endLSN < found.switchLSN:
 		if endLSN < found.loggedLSN {

@@ -63,9 +63,6 @@ func TestMigrationUnderLoadBetweenPlatforms(t *testing.T) {
 			cluster.InjectFault("failover", "onprem-0")
 			load.WaitForCommits(50)
 			cluster.CutOver("cloud-a")
-			if !platform.profile.HasTimelineHistory() {
-				waitForStandbySlot(t, cluster, "cloud-a", "lagproof_log")
-			}
 			cluster.InjectFault("failover", "cloud-a-0")
 			load.WaitForCommits(50)
 			load.StopAndVerify()

@@ -2,21 +2,20 @@ package managed
 
 import (
 	"os"
-	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/test/harness"
 )
 
 func TestMain(m *testing.M) { os.Exit(harness.RunTests(m)) }
 
-// This shows a fault of docs/known-issues.md. Once it is fixed, TestMigrationUnderLoadBetweenPlatforms need not wait
-// for the standby's slot.
-func TestKnownBugFailoverBeforeTheStandbyHasTheSlotLeavesThePrimaryFenced(t *testing.T) {
+func TestFailoverWithoutSlotAndTimelineHistoryKeepsThePrimaryOpen(t *testing.T) {
 	profile := Azure
 	profile.setupSQL = "SET ROLE " + profile.superuser + `; GRANT ALTER SYSTEM ON PARAMETER sync_replication_slots TO lagproof;
 		GRANT EXECUTE ON FUNCTION pg_reload_conf TO lagproof; RESET ROLE;` + profile.setupSQL
@@ -41,7 +40,14 @@ func TestKnownBugFailoverBeforeTheStandbyHasTheSlotLeavesThePrimaryFenced(t *tes
 	cluster.RequireMatch()
 
 	cluster.InjectFault("failover", "cloud-a-0")
-	harness.WaitUntil(t, "status says that the primary stays fenced", func() bool {
-		return strings.Contains(cluster.Run("status", "--all").Stdout, "refuses TIMELINE_HISTORY, so its last transaction is unknown")
+	harness.WaitUntil(t, "the promoted standby accepts a write", func() bool {
+		connection, err := pgx.Connect(t.Context(), cluster.GetGatewayDSN(0))
+		if err == nil {
+			defer postgres.Close(connection)
+			_, err = connection.Exec(t.Context(), "INSERT INTO item VALUES (2) ON CONFLICT DO NOTHING")
+		}
+		return err == nil
 	})
+	cluster.RequireMatch()
+	require.Equal(t, []int{1, 2}, pgtest.QueryValue[[]int](t, cluster.GetDSN(0, "cloud-b"), "SELECT ARRAY(SELECT id FROM item ORDER BY id)"))
 }

@@ -61,11 +61,6 @@ var (
 // HasEventTriggers reports whether lagproof's role may create them.
 func (p Profile) HasEventTriggers() bool { return strings.Contains(p.delegated, "event_trigger") }
 
-// HasTimelineHistory reports whether a promoted primary can be confirmed without its slot.
-func (p Profile) HasTimelineHistory() bool {
-	return !strings.Contains(p.refusedCommands, "TIMELINE_HISTORY")
-}
-
 // Start is harness.Start for a source of sourceVersion, and targets that imitate the service.
 func (p Profile) Start(t testing.TB, sourceVersion int, options harness.Options) *harness.Cluster {
 	t.Helper()
