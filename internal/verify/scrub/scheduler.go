@@ -54,6 +54,8 @@ type failure struct {
 	message   string
 	delay     time.Duration
 	retryTime time.Time
+	// readBytes is the progress of the table's pass at the failure.
+	readBytes int64
 }
 
 // scheduler derives the jobs that should run from the state of the index, and runs them.
@@ -328,6 +330,9 @@ func (s *scheduler) recordFailureLocked(failed job, err error) {
 		next.message = ""
 	} else if next.message != previous.message {
 		s.service.env.Logger.Warn("operation failed and will be retried", "operation", "scrub", "error", next.message)
+	}
+	if table, err := s.index.GetTable(failed.tableID); err == nil {
+		next.readBytes = table.Pass.GetReadBytes()
 	}
 	next.retryTime = time.Now().Add(next.delay)
 	s.failures[failed] = next

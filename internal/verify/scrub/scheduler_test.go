@@ -83,6 +83,16 @@ func TestTableHasAtMostOnePassAndOneQueueJob(t *testing.T) {
 	require.False(t, tested.canStartLocked(job{2, jobForeground}))
 }
 
+func TestErrorOfAPassEndsOnceItsRetryAdvances(t *testing.T) {
+	tested, table := newTestScheduler(time.Now()), newScrubbedTable(1, time.Now())
+	table.Pass.Stage, table.Pass.SizeBytes, table.Pass.PageCount = digestindex.StageReading, 1000, 10
+	table.Pass.PendingPages = []digestindex.PageRange{{Start: 4, End: 10}}
+	tested.failures[job{1, jobForeground}] = failure{message: "connection reset", readBytes: 400}
+	require.Equal(t, "connection reset", tested.getErrorLocked(table))
+	table.Pass.PendingPages[0].Start++
+	require.Empty(t, tested.getErrorLocked(table))
+}
+
 func TestPassIntervalGrowsWithItsCostUpToAThirdOfMaxAge(t *testing.T) {
 	tested := newTestScheduler(time.Now())
 	require.Equal(t, 2*time.Hour, tested.getPassInterval(time.Minute))

@@ -157,12 +157,21 @@ func (s *scheduler) publishStatusLocked(tables []digestindex.Table) {
 		}
 		status.CorrectionCount += table.CorrectionCount
 		status.UnreadablePageCount += table.Pass.UnreadablePageCount
-	}
-	for _, failed := range s.failures {
-		status.LastError = max(status.LastError, failed.message)
+		status.LastError = max(status.LastError, s.getErrorLocked(table))
 	}
 	status.SecondsLeft = s.sample.estimateSecondsLeft(status.TotalBytes - status.ReadBytes)
 	s.service.status.Update(func(current *Status) { *current = status })
+}
+
+// getErrorLocked omits the failure of a pass whose retry has read beyond it, because that retry can take hours.
+func (s *scheduler) getErrorLocked(table digestindex.Table) (message string) {
+	for kind := range jobKindCount {
+		failed, hasFailed := s.failures[job{table.ID, kind}]
+		if hasFailed && (kind == jobQueue || table.Pass.GetReadBytes() <= failed.readBytes) {
+			message = max(message, failed.message)
+		}
+	}
+	return message
 }
 
 func (s *Service) registerMetrics() {
