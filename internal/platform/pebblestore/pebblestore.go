@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"syscall"
 	"time"
 
@@ -73,6 +74,15 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("storage", "message", fmt.Sprintf(format, arguments...))
 }
 
+// Fatalf must not return. Pebble cannot be closed after a failed write of its log or manifest, which follows if the wait for
+// space ends, as at SIGTERM. The process then exits, and the next Open recovers as after a crash.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("storage: " + fmt.Sprintf(format, arguments...))
+	message := fmt.Sprintf(format, arguments...)
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError && errors.Is(err, syscall.ENOSPC) {
+			l.logger.Error("the process exits, because its storage cannot be closed on a full disk", "error", message)
+			os.Exit(1)
+		}
+	}
+	panic("storage: " + message)
 }
