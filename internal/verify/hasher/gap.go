@@ -82,13 +82,13 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 		return fmt.Errorf("%w: %w", errRebuild, cause)
 	}
 	evidence := digestindex.GapEvidence{Gap: &walscan.Gap{}, Horizon: horizon, NextXID: probe.nextXID}
-	isInHistory, walError := f.readGapWAL(ctx, end, probe.snapshot, &evidence)
+	hasCommit, isInherited, walError := f.readGapWAL(ctx, end, probe.snapshot, &evidence)
 	if walError != nil && !errors.Is(walError, walscan.ErrUnavailable) {
 		return walError
 	}
-	if !isInHistory && probe.serverStartTime.Equal(horizon.ServerStartTime) {
-		// The horizon names a restored server too, if the index has read the lost transactions from the log since its start.
-		isRestored, err := f.isRestoredAfterCursor(ctx)
+	isInHistory := hasCommit
+	if !hasCommit && (isInherited || probe.serverStartTime.Equal(horizon.ServerStartTime)) {
+		isRestored, err := f.mayHorizonNameRestoredServer(ctx)
 		if err != nil {
 			return err
 		}
@@ -113,18 +113,18 @@ func (f *feed) skipGap(ctx context.Context, cause error, end change.LSN, resumed
 }
 
 // readGapWAL adds to evidence the transactions that committed after the cursor and before end, as far as the server
-// has their WAL. It reports whether that WAL or the timeline history contains the cursor's transaction, and
-// returns errRebuild if the WAL proves that the server lacks it.
+// has their WAL. hasCommit is true if that WAL has the cursor's transaction, and isInherited if the horizon's timeline
+// is in the server's history up to it. It returns errRebuild if the WAL proves that the server lacks that transaction.
 // It waits for those that earlier, a snapshot, lacks to become visible.
 func (f *feed) readGapWAL(
 	ctx context.Context, end change.LSN, earlier snapshot.Snapshot, evidence *digestindex.GapEvidence,
-) (isInHistory bool, err error) {
+) (hasCommit, isInherited bool, err error) {
 	server, err := walscan.Open(ctx, f.service.env.GetDatabase())
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	last, hasLastXID := f.cursor.Transaction, false
-	isInHistory = server.HasInherited(evidence.Horizon.Timeline, last.CommitLSN)
+	isInherited = server.HasInherited(evidence.Horizon.Timeline, last.CommitLSN)
 	start := last.CommitLSN
 	if last.XID != 0 {
 		start++
@@ -136,13 +136,13 @@ func (f *feed) readGapWAL(
 		}
 		// The decoded commit time can be that of a replication origin, so another time proves no absence.
 		hasLastXID = hasLastXID || commit.LSN == last.CommitLSN && commit.XID == last.XID
-		isInHistory = isInHistory ||
+		hasCommit = hasCommit ||
 			last == change.Cursor{CommitLSN: commit.LSN, CommitMicroseconds: commit.Time.UnixMicro(), XID: commit.XID}
 	})
 	if f.hasLoggedCursor() && evidence.HasEveryCommit && last.CommitLSN < end && !hasLastXID {
-		return false, fmt.Errorf("%w: the server's WAL lacks its last transaction, %d at %s", errRebuild, last.XID, last.CommitLSN)
+		return false, false, fmt.Errorf("%w: the server's WAL lacks its last transaction, %d at %s", errRebuild, last.XID, last.CommitLSN)
 	}
-	return isInHistory, cmp.Or(snapshot.WaitUntilVisible(ctx, f.service.pool, invisibleXIDs), err)
+	return hasCommit, isInherited, cmp.Or(snapshot.WaitUntilVisible(ctx, f.service.pool, invisibleXIDs), err)
 }
 
 // hasLoggedCursor reports whether the cursor names a transaction of the log, which unlike a slot outlives a restore.
@@ -150,13 +150,11 @@ func (f *feed) hasLoggedCursor() bool {
 	return f.cursor.Feed == digestindex.FeedLog && f.cursor.Transaction.XID != 0
 }
 
-// isRestoredAfterCursor reports whether the primary was fenced for lack of logged transactions after the cursor's
-// transaction committed. lagproof.restore_id is the time of that fencing in microseconds.
-func (f *feed) isRestoredAfterCursor(ctx context.Context) (isRestored bool, err error) {
+// mayHorizonNameRestoredServer reports whether the primary has ever been fenced for lack of logged transactions. The horizon takes
+// the start time and timeline of such a server if the index reads the lost transactions from the log while that runs.
+func (f *feed) mayHorizonNameRestoredServer(ctx context.Context) (isRestored bool, err error) {
 	if f.hasLoggedCursor() {
-		err = f.service.pool.QueryRow(ctx,
-			"SELECT coalesce(pg_sequence_last_value(to_regclass('lagproof.restore_id')) > $1, false)",
-			f.cursor.Transaction.CommitMicroseconds).Scan(&isRestored)
+		err = f.service.pool.QueryRow(ctx, "SELECT pg_sequence_last_value(to_regclass('lagproof.restore_id')) IS NOT NULL").Scan(&isRestored)
 	}
 	return isRestored, err
 }

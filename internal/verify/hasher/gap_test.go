@@ -36,7 +36,8 @@ func commitInsert(t *testing.T, dsn string) (cursor change.Cursor) {
 func TestIndexSkipsGapOnlyIfServerHasItsLastTransaction(t *testing.T) {
 	const (
 		switchSQL = "INSERT INTO sample VALUES (2); SELECT pg_switch_wal()"
-		fenceSQL  = "SELECT setval('lagproof.restore_id', (date_part('epoch', clock_timestamp()) * 1e6)::int8)"
+		// The clock of the restored server is behind.
+		fenceSQL = "SELECT setval('lagproof.restore_id', 1)"
 	)
 	for name, testCase := range map[string]struct {
 		isRestored, isWALRemoved bool
@@ -51,8 +52,10 @@ func TestIndexSkipsGapOnlyIfServerHasItsLastTransaction(t *testing.T) {
 			t.Parallel()
 			server := pgtest.Start(t, pgtest.WithSetting("wal_keep_size", "256MB"))
 			dsn := server.DSN()
-			// Each server has been restored once before the cursor's transaction.
-			pgtest.Exec(t, dsn, "CREATE TABLE sample (id int); CREATE SCHEMA lagproof; CREATE SEQUENCE lagproof.restore_id;"+fenceSQL)
+			pgtest.Exec(t, dsn, "CREATE TABLE sample (id int); CREATE SCHEMA lagproof; CREATE SEQUENCE lagproof.restore_id")
+			if !testCase.isRestored && !testCase.isWALRemoved {
+				pgtest.Exec(t, dsn, fenceSQL) // An earlier restore does not outweigh the WAL.
+			}
 			restoreDisk := server.SaveDisk(t)
 			pgtest.Exec(t, dsn, switchSQL)
 			last := commitInsert(t, dsn)
@@ -81,7 +84,7 @@ func TestIndexSkipsGapOnlyIfServerHasItsLastTransaction(t *testing.T) {
 				pgtest.Exec(t, dsn, switchSQL)
 			}
 			if testCase.isWALRemoved {
-				// With the WAL, restore_id keeps its value, as if the clock of the restored server were behind.
+				// With the WAL, the restore is found without restore_id.
 				if testCase.isRestored {
 					pgtest.Exec(t, dsn, fenceSQL)
 				}
