@@ -38,7 +38,7 @@ var uninstallDescriptions = map[uninstallOutcome]string{
 	outcomeRemoved:    "lagproof was removed",
 	outcomeUnfenced:   "lagproof was removed; this copy no longer follows the primary, and ACCEPTS WRITES",
 	outcomeLeftFenced: "the slots were removed; this copy stays fenced until uninstall %s",
-	outcomeSkipped:    "this site is unreachable and was not changed; run uninstall again when it returns",
+	outcomeSkipped:    "this site is unreachable and was not changed; if it returns, run uninstall again",
 	outcomeFailed:     "failed; run uninstall again",
 }
 

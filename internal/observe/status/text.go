@@ -184,7 +184,7 @@ func (c *Cluster) writeShards(output io.Writer, rowLimit int) {
 	}
 	writeOmittedCount(output, len(c.Shards)-rowLimit)
 	if index := slices.IndexFunc(shards, func(shard Shard) bool { return shard.Generation > 1 }); index >= 0 {
-		fmt.Fprintf(output, "The positions of %s jumped when its slot was lost and log generation %d began.\n",
+		fmt.Fprintf(output, "The positions of %s jumped when log generation %d began, after a lost slot or a promotion.\n",
 			shards[index].Name, shards[index].Generation)
 	}
 }
