@@ -40,6 +40,10 @@ index that begins during the recovery never sees the old one.
 By reading, two cases remain, and both need that WAL to be unreadable: the restored server's clock is behind the lost commit, or
 a second failover precedes the end of the recovery. Neither was tried.
 
-**Cost:** such a restore now rebuilds the index, as other restores already did.
+**Second fix.** The comparison of times is gone. Unless the WAL has the last transaction, a primary with any `restore_id` rebuilds,
+also if the timeline's history was the proof. The test has the clock case; the second failover was not tried.
+
+**Cost:** such a restore now rebuilds the index, as other restores already did. So does each later gap of that primary that is not
+filled and lacks that WAL.
 
 **Test:** `TestIndexSkipsGapOnlyIfServerHasItsLastTransaction` in `internal/verify/hasher`.
