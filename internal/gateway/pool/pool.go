@@ -71,7 +71,6 @@ func (r *Request[C]) answer(grant Grant[C]) {
 // Statistics is a snapshot of a pool's counters.
 type Statistics struct {
 	ActiveCount  int
-	IdleCount    int
 	WaitingCount int
 	IsPaused     bool
 }
@@ -262,7 +261,7 @@ func (p *Pool[K, C]) Close() {
 func (p *Pool[K, C]) GetStatistics() Statistics {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	statistics := Statistics{ActiveCount: p.activeCount, IdleCount: len(p.idle), IsPaused: p.isPaused}
+	statistics := Statistics{ActiveCount: p.activeCount, IsPaused: p.isPaused}
 	for _, queue := range p.queues {
 		statistics.WaitingCount += len(queue)
 	}

@@ -8,7 +8,6 @@ package scram
 import (
 	"crypto/hmac"
 	"crypto/pbkdf2"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
@@ -54,13 +53,6 @@ type Verifier struct {
 	Salt           []byte
 	StoredKey      Key
 	ServerKey      Key
-}
-
-// NewVerifier returns a verifier of password with a random salt.
-func NewVerifier(password string) (Verifier, error) {
-	salt := []byte(rand.Text()[:saltSize])
-	keys, err := DeriveKeys(password, salt, defaultIterationCount)
-	return Verifier{defaultIterationCount, salt, sha256.Sum256(keys.ClientKey[:]), keys.ServerKey}, err
 }
 
 // NewMockVerifier returns a verifier that no password matches. Its salt is a function of secret and role,

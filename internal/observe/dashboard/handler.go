@@ -92,10 +92,10 @@ func (b *backend) getHistory(request *http.Request) ([]Point, error) {
 	defer cancel()
 	coordinators := b.config.SelectNodes(config.RoleCoordinator, "", "")
 	var histories []history
-	for _, result := range overviewEndpoint.CallAll(ctx, b.client, coordinators, window) {
+	for _, result := range historyEndpoint.CallAll(ctx, b.client, coordinators, window) {
 		err = errors.Join(err, result.Err)
-		if len(result.Response.History) > 0 {
-			histories = append(histories, result.Response.History)
+		if len(result.Response) > 0 {
+			histories = append(histories, result.Response)
 		}
 	}
 	if histories == nil {

@@ -41,11 +41,6 @@ type Overview struct {
 	// Loads is keyed by the name of each site that is being copied or indexed.
 	Loads     map[string]*status.Progress `json:"loads"`
 	SampledAt time.Time                   `json:"sampled_at"`
-
-	// Only a coordinator node, named by Observer, sets these.
-	History    []Point `json:"history,omitempty"`
-	Observer   string  `json:"observer,omitempty"`
-	AgeSeconds float64 `json:"age_seconds,omitempty"`
 }
 
 // Check is one line of the cutover checklist. Cluster.Blockers is authoritative, and may name further causes.

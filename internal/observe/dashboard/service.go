@@ -17,9 +17,8 @@ const (
 	viewedSampleInterval = time.Second
 )
 
-// overviewEndpoint returns the latest sample, with the history of the given duration. The page uses only the
-// history; the dashboard command of an earlier release uses all of it.
-const overviewEndpoint rpc.Endpoint[time.Duration, Overview] = "/dashboard/overview"
+// historyEndpoint returns the history of the given duration, once there is a sample.
+const historyEndpoint rpc.Endpoint[time.Duration, []Point] = "/dashboard/history"
 
 // observation is the latest sample and the history that includes it.
 type observation struct {
@@ -32,14 +31,14 @@ type observation struct {
 type Service struct {
 	env    *host.Environment
 	latest host.Watched[observation]
-	// viewed holds a value if a page has asked for an overview since the last sample.
+	// viewed holds a value if a page has asked for the history since the last sample.
 	viewed chan struct{}
 }
 
-// New registers the overview endpoint and the cluster metrics.
+// New registers the history endpoint and the cluster metrics.
 func New(env *host.Environment) (*Service, error) {
 	service := &Service{env: env, viewed: make(chan struct{}, 1)}
-	overviewEndpoint.Handle(env.Server, service.getOverview)
+	historyEndpoint.Handle(env.Server, service.getHistory)
 	return service, env.Metrics.Register(collector{service})
 }
 
@@ -62,17 +61,14 @@ func (s *Service) recordSample(cluster *status.Cluster, now time.Time) {
 	})
 }
 
-func (s *Service) getOverview(ctx context.Context, window time.Duration) (Overview, error) {
+func (s *Service) getHistory(ctx context.Context, window time.Duration) ([]Point, error) {
 	select {
 	case s.viewed <- struct{}{}:
 	default:
 	}
 	latest, err := s.latest.WaitUntil(ctx, func(latest observation) bool { return latest.cluster != nil })
 	if err != nil {
-		return Overview{}, err
+		return nil, err
 	}
-	overview := buildOverview(s.env.Config, latest.cluster, latest.sampledAt)
-	overview.Observer, overview.AgeSeconds = s.env.Node.Name, time.Since(latest.sampledAt).Seconds()
-	overview.History = latest.history.selectPoints(window)
-	return overview, nil
+	return latest.history.selectPoints(window), nil
 }

@@ -58,20 +58,6 @@ func (r *Recorder) TrackBackends(database postgres.Database, stage Name) postgre
 	return database
 }
 
-// SetBackendStage moves the backend of a connection of TrackBackends to another stage.
-func SetBackendStage(ctx context.Context, connection *pgconn.PgConn, stage Name) {
-	recorder := getRecorder(ctx)
-	if recorder == nil {
-		return
-	}
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
-	if tracked, isTracked := recorder.backends[connection]; isTracked {
-		tracked.stage = stage
-		recorder.backends[connection] = tracked
-	}
-}
-
 // listBackends returns the backends of open connections, by standbyAddress and PID, and forgets the others.
 func (r *Recorder) listBackends() map[string]map[uint32]Name {
 	r.mutex.Lock()

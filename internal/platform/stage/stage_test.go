@@ -68,8 +68,7 @@ func TestOnlyActiveTrackedBackendsAreSampled(t *testing.T) {
 	}
 	_, err := pgtest.Connect(t, server.DSN()).Exec(ctx, "SELECT pg_advisory_lock(1)")
 	require.NoError(t, err)
-	idle, blocked := connect(Repair), connect(Load)
-	SetBackendStage(ctx, blocked.PgConn(), IndexBuild)
+	idle, blocked := connect(Repair), connect(IndexBuild)
 	go func() { _, _ = blocked.Exec(ctx, "SELECT pg_advisory_lock(1)") }()
 	addresses, err := postgres.ListAddresses(postgres.Database{DSN: standby.DSN()})
 	require.NoError(t, err)

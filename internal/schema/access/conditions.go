@@ -13,10 +13,6 @@ import (
 // the errors of the statements that should have removed them.
 func (p *statePair) describeDifferences(differences []difference, failures map[string]error) Result {
 	result := Result{primary: p.primary, local: p.local}
-	if p.primary.FormatVersion < accessFormatVersion {
-		// The version of that agent blocks a cutover by itself.
-		return result
-	}
 	var passwordRoles []string
 	for _, d := range differences {
 		failure := failures[d.name]

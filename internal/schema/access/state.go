@@ -20,9 +20,6 @@ import (
 //go:embed state.sql
 var stateSQL string
 
-// accessFormatVersion is 0 in the export of an agent that omits the fields which the comparison needs.
-const accessFormatVersion = 1
-
 // roleOrigin determines how much of a role lagproof changes on a copy. It is empty for any other
 // role, such as one of the original source, which follows only the changes made on the primary.
 type roleOrigin string
@@ -106,12 +103,11 @@ type serverGrant struct {
 // State holds what pg_dump omits because it belongs to the server: roles, and the owner,
 // privileges and settings of the database.
 type State struct {
-	FormatVersion int    `json:"format_version"`
-	Database      string `json:"database"`
-	SessionRole   string `json:"session_role"`
-	IsSuperuser   bool   `json:"is_superuser"`
-	HasPasswords  bool   `json:"has_passwords"`
-	IsRestored    bool   `json:"is_restored"`
+	Database     string `json:"database"`
+	SessionRole  string `json:"session_role"`
+	IsSuperuser  bool   `json:"is_superuser"`
+	HasPasswords bool   `json:"has_passwords"`
+	IsRestored   bool   `json:"is_restored"`
 	// OpenEpoch is the epoch that the copy's fence accepts, or 0 if it accepts none.
 	OpenEpoch uint64 `json:"open_epoch"`
 	// IsUnconfirmed is true after a start of the server, until a log store has checked it. An export then has no OpenEpoch.
@@ -173,7 +169,6 @@ func Load(ctx context.Context, querier postgres.Querier) (result State, err erro
 	if err != nil {
 		return result, fmt.Errorf("read roles: %w", err)
 	}
-	result.FormatVersion = accessFormatVersion
 	return result, nil
 }
 

@@ -68,7 +68,7 @@ func (s *Synchronizer) Synchronize(ctx context.Context, connection *pgx.Conn, is
 	}
 	last := s.result
 	state, _ := s.environment.Topology.Get()
-	if primary.FormatVersion < accessFormatVersion || isForCutover && primary.IsClosed {
+	if isForCutover && primary.IsClosed {
 		// A cutover repeats the comparison behind the closed fence if a role has changed meanwhile.
 		primary.OpenEpoch = state.Epoch
 	} else if primary.OpenEpoch == 0 {

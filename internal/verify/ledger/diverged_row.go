@@ -202,12 +202,6 @@ func (l *Ledger) ListDivergedRows(after DivergedRow, limit int) ([]DivergedRow, 
 	return l.readDivergedRows(append(after.encodeKey(), 0), []byte{prefixDivergedRow + 1}, limit)
 }
 
-// GetDivergedRow returns the stored row with the key of row, or the zero value.
-func (l *Ledger) GetDivergedRow(row DivergedRow) (DivergedRow, error) {
-	stored, _, err := getValue[DivergedRow](l.database, row.encodeKey())
-	return stored, err
-}
-
 func (l *Ledger) readDivergedRows(start, end []byte, limit int) ([]DivergedRow, error) {
 	var rows []DivergedRow
 	err := scanValues(l.database, start, end, func(_ []byte, row DivergedRow) error {
