@@ -83,12 +83,12 @@ func (s *session) waitForDrainEnd() error {
 	var current *drain
 	s.runLocked(func() {
 		current = s.findDrainLocked()
-		s.isHeldByDrain = current != nil
+		s.isWaitingForDrain = current != nil
 	})
 	if current == nil {
 		return nil
 	}
-	defer s.runLocked(func() { s.isHeldByDrain = false })
+	defer s.runLocked(func() { s.isWaitingForDrain = false })
 	return s.waitInterruptibly(current.lifetime)
 }
 
@@ -148,7 +148,7 @@ func (e *endpoint) waitUntilDrained(ctx context.Context, current *drain, maxPaus
 		var isBusy, isOverdue bool
 		for _, client := range e.listSessions() {
 			client.runLocked(func() {
-				if client.isDrainedFirstLocked(current) && (client.permit != nil || client.isAcquiring && !client.isHeldByDrain) {
+				if client.isDrainedFirstLocked(current) && (client.permit != nil || client.isAcquiring && !client.isWaitingForDrain) {
 					timeout := maxPause
 					if client.runsLongTransactionsLocked(current.roles) {
 						timeout = max(maxPause, MaxDrainDuration)

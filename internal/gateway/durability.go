@@ -137,7 +137,7 @@ func (s *session) MayDeallocate() bool { return s.endpoint.functionEffects.Load(
 func (s *session) terminateIfUnproven() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if heldSince := s.heldSince; !heldSince.IsZero() && time.Since(heldSince) >= s.service.getStandbyTimeout() {
+	if barrierWaitStart := s.barrierWaitStart; !barrierWaitStart.IsZero() && time.Since(barrierWaitStart) >= s.service.getStandbyTimeout() {
 		s.terminateLocked(errCommitUnconfirmed)
 	}
 }

@@ -38,14 +38,14 @@ func (s *session) handleServerInput(source *server) (wasAttached bool) {
 
 func (s *session) forwardResponsesLocked(source *server) {
 	wasResponseIncomplete := s.isResponseIncomplete
-	// Held responses end with a complete message.
+	// Deferred responses end with a complete message.
 	s.isResponseIncomplete = wasResponseIncomplete && len(source.clientOutput) == 0
 	output, err := s.collectResponsesLocked(source.clientOutput)
-	s.heldSince = time.Time{}
+	s.barrierWaitStart = time.Time{}
 	if oldest := s.machine.Requests.GetOldest(); err == nil && oldest.IsTrailer && len(output) > 0 && len(output) < maxRetainedOutputSize {
 		source.clientOutput, s.isResponseIncomplete = output, wasResponseIncomplete
 		if oldest.Proof == protocol.Barrier {
-			s.heldSince = time.Now()
+			s.barrierWaitStart = time.Now()
 		}
 		s.changed.Broadcast()
 		return

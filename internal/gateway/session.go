@@ -96,8 +96,8 @@ type session struct {
 	isHandlingRequest bool
 	reads             readWatch
 	cancels           cancelState
-	// heldSince is when the responses in server.clientOutput began to wait for a Barrier, or zero.
-	heldSince        time.Time
+	// barrierWaitStart is when the responses in server.clientOutput began to wait for a Barrier, or zero.
+	barrierWaitStart time.Time
 	transactionCount uint64
 	// fenceLockNumber is the transactionCount at the latest success of lockFenceLocked.
 	fenceLockNumber uint64
@@ -117,8 +117,8 @@ type session struct {
 	// hasCreatedTemporary keeps the session's DDL from counting. schemaChangeNumber is the transactionCount at the latest that did.
 	hasCreatedTemporary bool
 	schemaChangeNumber  uint64
-	// isHeldByDrain is set during waitForDrainEnd.
-	isHeldByDrain bool
+	// isWaitingForDrain is set during waitForDrainEnd.
+	isWaitingForDrain bool
 	// report is the server.getParameterReport value that the client knows. It is checked again if hasNewServer.
 	report       unique.Handle[string]
 	hasNewServer bool
@@ -289,7 +289,7 @@ func (s *session) handleServerLoss(lost *server, cause error) {
 	if s.server != lost {
 		return
 	}
-	if !s.heldSince.IsZero() {
+	if !s.barrierWaitStart.IsZero() {
 		s.terminateLocked(errCommitUnconfirmed)
 	} else if !lost.isReused || !errors.Is(cause, errResetFailed) {
 		s.terminateLocked(errServerLost)

@@ -174,15 +174,15 @@ func (r *attempt) abandonMissingChanges(ctx context.Context) error {
 		return err
 	}
 	// An interrupted roll-forward has advanced the row.
-	lastHeldPosition := max(r.Anchor.Position, row.AppliedPosition)
+	lastStoredPosition := max(r.Anchor.Position, row.AppliedPosition)
 	if fork, err := r.findFork(ctx); err == nil {
-		lastHeldPosition = max(lastHeldPosition, fork)
+		lastStoredPosition = max(lastStoredPosition, fork)
 	} else if !errors.Is(err, ErrDiverged) {
 		return err
 	}
 	r.env.Logger.Error("logged transactions that the primary lacks are abandoned; see lagproof lost-changes --abandoned",
-		"after_position", lastHeldPosition, "last_position", r.End.Position)
-	return r.SaveAbandoned(ctx, lastHeldPosition)
+		"after_position", lastStoredPosition, "last_position", r.End.Position)
+	return r.SaveAbandoned(ctx, lastStoredPosition)
 }
 
 // requireRollForwardPermission refuses to undo a restore to a recovery target, which an operator may have chosen to

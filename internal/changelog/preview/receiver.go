@@ -38,12 +38,12 @@ func (r *Receiver) GetHoldings() Holdings {
 	if r == nil {
 		return nil
 	}
-	held := Holdings{}
+	holdings := Holdings{}
 	previews, _ := r.previews.Get()
 	for _, present := range previews {
-		held[present.id] = len(present.getState().chunks)
+		holdings[present.id] = len(present.getState().chunks)
 	}
-	return held
+	return holdings
 }
 
 // NewParser adapts receive to the messages of a Sender. It may be called on a nil Receiver.

@@ -51,15 +51,15 @@ type Sender struct {
 	// position is the end of the last block sent.
 	position  change.Position
 	transfers map[ID]*transfer
-	// heldDigests counts the chunks with each digest that the receiver has.
-	heldDigests map[Digest]int
-	message     []byte
+	// receiverDigests counts the chunks with each digest that the receiver has.
+	receiverDigests map[Digest]int
+	message         []byte
 }
 
 // transfer is the state of one preview at the receiver.
 type transfer struct {
 	preview *Preview // nil while only the receiver has it
-	// sentCount chunks are at the receiver, and the first indexedCount of them are in Sender.heldDigests.
+	// sentCount chunks are at the receiver, and the first indexedCount of them are in Sender.receiverDigests.
 	sentCount, indexedCount int
 	// isUnreadable is set once a chunk has been released, which precedes the end of the preview.
 	isUnreadable, isEndSent bool
@@ -67,7 +67,7 @@ type transfer struct {
 
 // NewSender returns a Sender whose first block will follow position after.
 func NewSender(set *Set, held Holdings, after change.Position, send func(message []byte) error) *Sender {
-	s := &Sender{send: send, startTime: time.Now(), position: after, transfers: map[ID]*transfer{}, heldDigests: map[Digest]int{}}
+	s := &Sender{send: send, startTime: time.Now(), position: after, transfers: map[ID]*transfer{}, receiverDigests: map[Digest]int{}}
 	if held != nil {
 		s.set = set
 	}
@@ -85,8 +85,8 @@ func (s *Sender) SendBlock(block segment.Block) error {
 	}
 	s.message, s.position = append(s.message[:0], messageBlock), block.End.Position
 	var omitted []byte
-	if frame := block.GetChangesFrame(); frame != nil && len(s.heldDigests) > 0 {
-		if digest := sha256.Sum256(frame); s.heldDigests[digest] > 0 {
+	if frame := block.GetChangesFrame(); frame != nil && len(s.receiverDigests) > 0 {
+		if digest := sha256.Sum256(frame); s.receiverDigests[digest] > 0 {
 			s.message, omitted = append(append(s.message[:0], messageReference), digest[:]...), frame
 		}
 	}
@@ -164,15 +164,15 @@ func (s *Sender) updateTransfer(id ID, known *transfer) error {
 		state = known.preview.getState()
 	}
 	for ; known.indexedCount < min(known.sentCount, len(state.chunks)); known.indexedCount++ {
-		s.heldDigests[state.chunks[known.indexedCount].Digest]++
+		s.receiverDigests[state.chunks[known.indexedCount].Digest]++
 	}
 	if !state.hasEnded {
 		return nil
 	}
 	if state.endPosition <= s.position {
 		for _, chunk := range state.chunks[:known.indexedCount] {
-			if s.heldDigests[chunk.Digest]--; s.heldDigests[chunk.Digest] == 0 {
-				delete(s.heldDigests, chunk.Digest)
+			if s.receiverDigests[chunk.Digest]--; s.receiverDigests[chunk.Digest] == 0 {
+				delete(s.receiverDigests, chunk.Digest)
 			}
 		}
 		delete(s.transfers, id)

@@ -62,14 +62,14 @@ func (m *Machine) ForwardGuardedQuery(frame *wire.Frame, sent Request) {
 func (m *Machine) translateGuardedResponse(frame *wire.Frame, oldest *Request) (isForClient bool) {
 	switch {
 	case frame.Type == wire.ErrorResponse:
-		m.heldCompletion = m.heldCompletion[:0]
+		m.deferredCompletion = m.deferredCompletion[:0]
 	case !oldest.isGuardedQuery:
 	case frame.Type == wire.CommandComplete:
-		m.heldCompletion = append(m.heldCompletion[:0], frame.Bytes...)
+		m.deferredCompletion = append(m.deferredCompletion[:0], frame.Bytes...)
 		return false
 	case frame.Type == wire.ReadyForQuery:
-		frame.Bytes = append(m.heldCompletion, frame.Bytes...)
-		m.heldCompletion = frame.Bytes[:0]
+		frame.Bytes = append(m.deferredCompletion, frame.Bytes...)
+		m.deferredCompletion = frame.Bytes[:0]
 	default:
 		return frame.Type == wire.RowDescription
 	}

@@ -37,8 +37,8 @@ type Machine struct {
 	trailerError Error
 	// hasSentLoneWrite is set by the first Query that is one write statement.
 	hasSentLoneWrite bool
-	// heldCompletion is the CommandComplete message of a guarded query that has yet to commit.
-	heldCompletion []byte
+	// deferredCompletion is the CommandComplete message of a guarded query that has yet to commit.
+	deferredCompletion []byte
 }
 
 // NewMachine returns the state of a session that has just logged in.

@@ -52,8 +52,8 @@ type NetScan struct {
 	Visit func(Commit)
 }
 
-// heldCommit can follow the end of the gap. Its writes end at an index of commitCollector.committedWrites.
-type heldCommit struct {
+// pendingCommit can follow the end of the gap. Its writes end at an index of commitCollector.committedWrites.
+type pendingCommit struct {
 	Commit
 	endIndex int
 }
@@ -69,19 +69,19 @@ func (n NetScan) Run(ctx context.Context) error {
 		file.initialize(server)
 	}
 	collector, end := newCommitCollector(server, n.Start, nil), n.MinEnd
-	var held []heldCommit
-	mergeHeld := func() {
+	var pending []pendingCommit
+	mergePending := func() {
 		startIndex := 0
-		for ; len(held) > 0 && held[0].LSN < end; held = held[1:] {
-			n.mergeTransaction(collector.committedWrites[startIndex:held[0].endIndex])
-			n.Visit(held[0].Commit)
-			startIndex = held[0].endIndex
+		for ; len(pending) > 0 && pending[0].LSN < end; pending = pending[1:] {
+			n.mergeTransaction(collector.committedWrites[startIndex:pending[0].endIndex])
+			n.Visit(pending[0].Commit)
+			startIndex = pending[0].endIndex
 		}
 		collector.committedWrites = collector.committedWrites[:0]
 	}
 	collector.netWrites, collector.visit = n.Files, func(commit Commit) {
-		if held = append(held, heldCommit{commit, len(collector.committedWrites)}); len(held) == 1 && commit.LSN < end {
-			mergeHeld()
+		if pending = append(pending, pendingCommit{commit, len(collector.committedWrites)}); len(pending) == 1 && commit.LSN < end {
+			mergePending()
 		}
 	}
 	err = collector.scanGap(ctx, Horizon{WALStart: n.WALStart, OldestXID: 1}, func() (change.LSN, bool, error) {
@@ -100,7 +100,7 @@ func (n NetScan) Run(ctx context.Context) error {
 	} else if !collector.gap.IsComplete() {
 		return fmt.Errorf("%w: the server has removed a write of the gap at %s, or it has over %d", ErrUnavailable, n.Start, maxLocationCount)
 	}
-	mergeHeld()
+	mergePending()
 	return nil
 }
 

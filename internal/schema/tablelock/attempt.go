@@ -34,13 +34,13 @@ type Attempt struct {
 func (a Attempt) RunSteps(ctx context.Context, steps []Step) (remainingSteps []Step, err error) {
 	startTime, maxTimeout := time.Now(), max(a.Options.MaxLockTimeout, a.Options.LockTimeout)
 	for lockTimeout := a.Options.LockTimeout; len(steps) > 0; lockTimeout = min(2*lockTimeout, maxTimeout) {
-		isHeld, err := a.findLongHeldTables(ctx, steps)
+		isLocked, err := a.findLongLockedTables(ctx, steps)
 		if err != nil {
 			return nil, err
 		}
 		var busySteps []Step
 		for _, step := range steps {
-			if isHeld[step.Table] {
+			if isLocked[step.Table] {
 				remainingSteps = append(remainingSteps, step)
 				continue
 			}
@@ -64,9 +64,9 @@ func (a Attempt) RunSteps(ctx context.Context, steps []Step) (remainingSteps []S
 	return append(remainingSteps, steps...), nil
 }
 
-// findLongHeldTables returns the tables that one transaction holds in two samples without waiting for a lock. The age
+// findLongLockedTables returns the tables that one transaction holds in two samples without waiting for a lock. The age
 // of a transaction would not tell a long one from the head of a row lock's queue.
-func (a Attempt) findLongHeldTables(ctx context.Context, steps []Step) (map[string]bool, error) {
+func (a Attempt) findLongLockedTables(ctx context.Context, steps []Step) (map[string]bool, error) {
 	type writer struct{ Table, Transaction string }
 	listWriters := func() ([]writer, error) {
 		rows, _ := a.Connection.Query(ctx, activeWritersSQL, ListTables(steps), a.YieldsToVacuum)
@@ -84,9 +84,9 @@ func (a Attempt) findLongHeldTables(ctx context.Context, steps []Step) (map[stri
 		return nil, err
 	}
 	laterWriters, err := listWriters()
-	isHeld := map[string]bool{}
+	isLocked := map[string]bool{}
 	for _, later := range laterWriters {
-		isHeld[later.Table] = isHeld[later.Table] || slices.Contains(earlierWriters, later)
+		isLocked[later.Table] = isLocked[later.Table] || slices.Contains(earlierWriters, later)
 	}
-	return isHeld, err
+	return isLocked, err
 }

@@ -8,7 +8,7 @@ import (
 	"lagproof.dev/lagproof/internal/pg/walscan"
 )
 
-// A gap is a stretch of the copy's WAL that the feed has lost. The index continues after it, as a witness of what the
+// A gap is a stretch of the copy's WAL that the feed has lost. The index continues after it, as a record of what the
 // rows were before. Unless the WAL lets it read only the MissedRows of a table, one pass, the gap pass, gives
 // each difference one of three answers:
 //
