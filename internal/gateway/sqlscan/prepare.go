@@ -88,3 +88,30 @@ func GetPreparedQuery(sql []byte) string {
 	}
 	return ""
 }
+
+// FindPrepare returns the last statement of sql that prepares name, or nil.
+func FindPrepare(sql []byte, name string) (found []byte) {
+	for input := (lexer{input: sql}); len(input.input) > 0; {
+		start := input
+		for current := input.readToken(); current.kind != tokenEnd && !current.isSymbol(';'); {
+			current = input.readToken()
+		}
+		statement := start.input[:len(start.input)-len(input.input)]
+		if start.readToken().isKeyword("prepare") && start.readToken().getName() == name {
+			found = statement
+		}
+	}
+	return found
+}
+
+// DeclareParameterTypes returns the PREPARE statement sql with the comma-separated typeNames as its parameter types.
+func DeclareParameterTypes(sql []byte, typeNames string) string {
+	input := lexer{input: sql}
+	input.readToken()
+	input.readToken()
+	head := sql[:len(sql)-len(input.input)]
+	if query := GetPreparedQuery(sql); typeNames != "" && query != "" {
+		return string(head) + " (" + typeNames + ") AS" + query
+	}
+	return string(sql)
+}
