@@ -68,6 +68,27 @@ linters:
         dev:
           files: ["!$test", "**/internal/**", "!**/internal/{dev,cli}/**"]
           deny: [{pkg: lagproof.dev/lagproof/internal/dev, desc: it is for the dev commands and tests}]
+        # Rules within a directory, or stricter than the layers.
+        state-machines:
+          files: ["!$test", "**/internal/{gateway,cutover}/protocol/**"]
+          deny:
+            - {pkg: context, desc: a state machine performs no I/O and never waits}
+            - {pkg: net, desc: a state machine performs no I/O}
+            - {pkg: os, desc: a state machine performs no I/O}
+            - {pkg: sync, desc: the caller of a state machine holds the lock}
+            - {pkg: time, desc: a state machine reads no clock}
+            - {pkg: lagproof.dev/lagproof/internal/gateway/socket, desc: a state machine performs no I/O}
+            - {pkg: lagproof.dev/lagproof/internal/gateway/upstream, desc: a state machine performs no I/O}
+            - {pkg: lagproof.dev/lagproof/internal/pg, desc: a state machine performs no I/O}
+            - {pkg: lagproof.dev/lagproof/internal/platform, desc: a state machine performs no I/O}
+        row-storage:
+          files: ["!$test", "**/internal/{changelog/segment,verify/digestindex}/**"]
+          deny: [{pkg: lagproof.dev/lagproof/internal/changelog/capture, desc: stored rows do not depend on their reader}]
+        log:
+          files: ["!$test", "**/internal/changelog/**"]
+          deny:
+            - {pkg: lagproof.dev/lagproof/internal/apply, desc: only package rollforward writes logged changes to a primary}
+            - {pkg: lagproof.dev/lagproof/internal/schema$, desc: the log does not depend on an agent's service}
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
     gocognit:
