@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/change"
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/dev/hosttest"
 	"lagproof.dev/lagproof/internal/observe/status"
 )
@@ -36,6 +38,24 @@ func TestHandlerNeedsTheTokenAndOnlyReads(t *testing.T) {
 		handler.ServeHTTP(response, httptest.NewRequest(method, target, nil))
 		require.Equal(t, expectedStatus, response.Code, request)
 	}
+}
+
+func TestPageReceivesTheHistoryOfACoordinator(t *testing.T) {
+	cluster := hosttest.NewCluster(t, hosttest.Site{Name: "a"})
+	cluster.Config.Nodes[0].Roles = append(cluster.Config.Nodes[0].Roles, config.RoleCoordinator)
+	env := cluster.Environments["a-0"]
+	service, err := New(env)
+	require.NoError(t, err)
+	sampleTime := time.Unix(1000, 0)
+	service.recordSample(&status.Cluster{}, sampleTime)
+
+	response := httptest.NewRecorder()
+	NewHandler(cluster.Config, env.Client, env.Topology, "secret").
+		ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/secret/api/history?window=1m", nil))
+	var points []Point
+	require.NoError(t, json.Unmarshal(response.Body.Bytes(), &points), response.Body.String())
+	require.Len(t, points, 1)
+	require.True(t, sampleTime.Equal(points[0].Time))
 }
 
 func TestHistoryIsBoundedAndKeepsPeaks(t *testing.T) {
