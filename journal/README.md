@@ -68,6 +68,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [no-ddl-without-a-slot](decisions/no-ddl-without-a-slot.md) | No DDL commits without a valid slot | |
 | [node-rpc](decisions/node-rpc.md) | Calls between nodes | |
 | [older-versions](decisions/older-versions.md) | PostgreSQL 13 and 14 | |
+| [one-job-per-package](decisions/one-job-per-package.md) | One job per package, and what stays separate | |
 | [one-protocol-version](decisions/one-protocol-version.md) | One protocol version on all nodes | |
 | [one-rule-for-a-gap](decisions/one-rule-for-a-gap.md) | Which rows a resync may replace after a gap | Partly replaced by [gap-fill](decisions/gap-fill.md) |
 | [pacing](decisions/pacing.md) | Pacing reads by the application's latency | Partly replaced by [pacing-with-many-connections](decisions/pacing-with-many-connections.md), [pacing-and-queues](decisions/pacing-and-queues.md) |
@@ -136,6 +137,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [one-log-after-the-first-redesigns](measurements/one-log-after-the-first-redesigns.md) | The one-log test after the first redesigns | |
 | [one-log-with-hashing-beside-the-load](measurements/one-log-with-hashing-beside-the-load.md) | The one-log test with hashing beside the load | |
 | [pgcopydb](measurements/pgcopydb.md) | The comparison with pgcopydb | |
+| [questions-for-the-last-load-tests](measurements/questions-for-the-last-load-tests.md) | Questions for the last load tests | |
 | [rare-races](measurements/rare-races.md) | Finding rare races before CI does | |
 | [review-of-loosened-tests](measurements/review-of-loosened-tests.md) | Three groups of tests that were loosened or failed by chance | |
 | [scale-test](measurements/scale-test.md) | The scale test | |
