@@ -41,6 +41,12 @@ type evidence struct {
 	flushLSN change.LSN
 }
 
+// hasReplayed reports whether a promoted standby provably has the logged transaction at commitLSN, without switchLSN. Its replay
+// ends at the switch unless it has crashed since, and it has loggedLSN before a store logs a transaction.
+func (e evidence) hasReplayed(commitLSN change.LSN) bool {
+	return commitLSN < min(e.loggedLSN, e.replayLSN)
+}
+
 func (r *attempt) collectEvidence(ctx context.Context) (found evidence, err error) {
 	// The anchor of a cutover's target has no generation for its first second.
 	if r.Anchor.WriteTime.IsZero() || r.Anchor.Generation != r.End.Generation && r.Anchor.Generation != 0 {
@@ -113,11 +119,9 @@ func (r *attempt) proveContinuity(ctx context.Context, prefersSlot bool) error {
 		return err
 	case found.isSwitchUnknown && found.canDecode:
 		return r.decodeEnd(ctx)
+	case found.isSwitchUnknown && found.hasReplayed(endLSN):
+		return nil
 	case found.isSwitchUnknown:
-		// The replay of a promoted standby ends at its switch, and a standby has loggedLSN before a store logs a transaction.
-		if endLSN < min(found.loggedLSN, found.replayLSN) {
-			return nil
-		}
 		return errUnproven
 	case endLSN < found.switchLSN:
 		if endLSN < found.loggedLSN {
