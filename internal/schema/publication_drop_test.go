@@ -11,6 +11,7 @@ import (
 	"lagproof.dev/lagproof/internal/schema"
 	"lagproof.dev/lagproof/internal/schema/ddl"
 	"lagproof.dev/lagproof/internal/schema/install"
+	"lagproof.dev/lagproof/internal/schema/uninstall"
 )
 
 func TestDropOfLagproofsPublicationIsRefused(t *testing.T) {
@@ -38,6 +39,16 @@ func TestDropOfLagproofsPublicationIsRefused(t *testing.T) {
 		}
 		require.Equal(t, 14, pgtest.QueryValue[int](t, server.DSN(), "SELECT count(*) FROM pg_publication"))
 	}
+}
+
+func TestUninstallKeepsAPublicationWithASimilarName(t *testing.T) {
+	t.Parallel()
+	m := newMigration(t, "CREATE TABLE invoice (id int PRIMARY KEY)")
+	callEndpoint(t, m.source, install.Endpoint)
+	m.execOnSource(t, "CREATE PUBLICATION lagproof_16; CREATE PUBLICATION lagproof_2027 FOR TABLE invoice")
+	runPsql(t, m.sourceServer, uninstall.EmergencySQL)
+	require.Equal(t, []string{"lagproof_16", "lagproof_2027"},
+		pgtest.QueryValue[[]string](t, m.sourceServer.DSN(), "SELECT ARRAY(SELECT pubname::text FROM pg_publication ORDER BY 1)"))
 }
 
 func TestOnlyAnEmptyPublicationIsReplacedWithoutEventTriggers(t *testing.T) {

@@ -11,7 +11,7 @@ const (
 	// ControlSchemaName is the schema of lagproof's own objects.
 	ControlSchemaName = "lagproof"
 	// PublicationPattern matches every publication that capture reads. The set is fixed at installation.
-	PublicationPattern = `^lagproof(_[0-9]+)?$`
+	PublicationPattern = `^lagproof(_[1-9]|_1[0-5])?$`
 	// LoadPublicationName is the one of them that holds the tables of a target while they load. It then omits inserts.
 	LoadPublicationName = "lagproof_15"
 )
