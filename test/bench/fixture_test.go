@@ -41,6 +41,8 @@ type dataSet struct {
 	sharedBuffers string
 	// memoryLimit is the number of bytes that limitMemory leaves to the whole machine, or 0 for all.
 	memoryLimit int
+	// settings and postgresSettings are NAME=VALUE overrides for the nodes and the servers of a local cluster.
+	settings, postgresSettings []string
 }
 
 const createTableSQL = `CREATE TABLE account (
@@ -101,18 +103,18 @@ func startFixture(b *testing.B, data dataSet, initSQL string) *fixture {
 	if usesSeparateHosts() {
 		f.Cluster = attachToHosts(b, initSQL)
 	} else {
-		f.Cluster = startLocalCluster(b, initSQL, cmp.Or(data.sharedBuffers, "1GB"))
+		f.Cluster = startLocalCluster(b, initSQL, data)
 	}
 	f.sourceDSN = f.GetDSN(0, sourceSite)
 	return f
 }
 
-func startLocalCluster(b *testing.B, initSQL, sharedBuffers string) *harness.Cluster {
-	options := harness.Options{Settings: []string{"repair.mode=manual"}, InitSQL: initSQL}
-	for _, setting := range []string{
-		"shared_buffers=" + sharedBuffers, "max_wal_size=4GB", "checkpoint_timeout=30min",
+func startLocalCluster(b *testing.B, initSQL string, data dataSet) *harness.Cluster {
+	options := harness.Options{Settings: append([]string{"repair.mode=manual"}, data.settings...), InitSQL: initSQL}
+	for _, setting := range append([]string{
+		"shared_buffers=" + cmp.Or(data.sharedBuffers, "1GB"), "max_wal_size=4GB", "checkpoint_timeout=30min",
 		"max_locks_per_transaction=1024",
-	} {
+	}, data.postgresSettings...) {
 		options.Arguments = append(options.Arguments, "--postgres-setting", setting)
 	}
 	return harness.Start(b, options)
@@ -156,20 +158,26 @@ func (f *fixture) getReplicaDSNs() (dsns []string) {
 
 func (f *fixture) getPosition() int64 { return f.GetStatus().Shards[0].Position }
 
-var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s+(\d+) kB`)
+// readMemoryMiB returns a field of /proc/PID/status, such as VmRSS, or 0 if the process has ended.
+func readMemoryMiB(pid int, field string) float64 {
+	processStatus, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, value, _ := strings.Cut(string(processStatus), field+":")
+	var kibibytes float64
+	_, _ = fmt.Sscan(value, &kibibytes)
+	return kibibytes / 1024
+}
 
 // reportPeakMemory reports the largest resident set that any running node of a local cluster has had.
 func (f *fixture) reportPeakMemory() {
 	if usesSeparateHosts() {
 		return
 	}
-	var peakKiB float64
+	var peakMiB float64
 	for _, node := range f.GetDevStatus().Nodes {
-		processStatus, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
-		require.NoError(f.b, err)
-		peakKiB = max(peakKiB, extractNumber(f.b, peakMemoryPattern, string(processStatus)))
+		require.NotZero(f.b, node.PID, "node %s is not running", node.Name)
+		peakMiB = max(peakMiB, readMemoryMiB(node.PID, "VmHWM"))
 	}
-	f.b.ReportMetric(peakKiB/1024, "peak-node-MiB")
+	f.b.ReportMetric(peakMiB, "peak-node-MiB")
 }
 
 // computeChecksum is the full-scan checksum that a DBA would write. PostgreSQL runs it with its default parallel

@@ -28,6 +28,8 @@ type updatePattern struct {
 	isSkewed    bool
 	// rewritesPayload changes the payload too; otherwise a wide payload is an unchanged TOAST value.
 	rewritesPayload bool
+	// nextSQL is a further statement, which runs as its own transaction and may use the variable key0.
+	nextSQL string
 }
 
 func (p updatePattern) getScript(rowCount int) string {
@@ -45,7 +47,7 @@ func (p updatePattern) getScript(rowCount int) string {
 	if p.rewritesPayload {
 		script.WriteString(", payload = md5(random()::text) || left(payload, -32)")
 	}
-	return script.String() + " WHERE id IN (" + strings.Join(keys, ", ") + ");\n"
+	return script.String() + " WHERE id IN (" + strings.Join(keys, ", ") + ");\n" + p.nextSQL
 }
 
 // startPgbench runs pattern directly on the source until its arguments or ctx end it.

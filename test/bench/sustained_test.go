@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"lagproof.dev/lagproof/internal/dev/pgtest"
+	"lagproof.dev/lagproof/internal/pg/postgres"
 	"lagproof.dev/lagproof/test/harness"
 )
 
@@ -58,26 +59,29 @@ func BenchmarkCatchUp(b *testing.B) {
 	f.requireIdentical()
 }
 
-// reportLag samples the age of each replica's last applied commit for duration. All servers share one clock.
+// reportLag reports the rate of changes and the replicas' lag during duration.
 func (f *fixture) reportLag(duration time.Duration) {
-	var replicas []*pgx.Conn
-	for _, site := range harness.Sites[1:] {
-		replicas = append(replicas, pgtest.Connect(f.b, f.GetDSN(0, site)))
-	}
-	var lags []float64
 	startPosition, startTime := f.getPosition(), time.Now()
-	for ; time.Since(startTime) < duration; time.Sleep(pollInterval) {
-		var lag float64
-		replica := replicas[len(lags)%len(replicas)]
-		require.NoError(
-			f.b,
-			replica.QueryRow(f.b.Context(),
-				"SELECT extract(epoch FROM clock_timestamp() - commit_time)::float8 FROM lagproof.position").Scan(&lag),
-		)
-		lags = append(lags, lag)
-	}
+	lags := f.sampleLags(duration)
 	f.b.ReportMetric(float64(f.getPosition()-startPosition)/time.Since(startTime).Seconds(), "changes/s")
 	f.b.ReportMetric(harness.GetPercentile(lags, 50), "lag-p50-s")
 	f.b.ReportMetric(harness.GetPercentile(lags, 99), "lag-p99-s")
 	f.b.ReportMetric(slices.Max(lags), "lag-max-s")
+}
+
+// sampleLags samples the age of each replica's last applied commit for duration. All servers share one clock.
+func (f *fixture) sampleLags(duration time.Duration) (lags []float64) {
+	var replicas []*pgx.Conn
+	for _, dsn := range f.getReplicaDSNs() {
+		replica := pgtest.Connect(f.b, dsn)
+		defer postgres.Close(replica)
+		replicas = append(replicas, replica)
+	}
+	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(pollInterval) {
+		var lag float64
+		require.NoError(f.b, replicas[len(lags)%len(replicas)].QueryRow(f.b.Context(),
+			"SELECT extract(epoch FROM clock_timestamp() - commit_time)::float8 FROM lagproof.position").Scan(&lag))
+		lags = append(lags, lag)
+	}
+	return lags
 }
