@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ import (
 const (
 	sectorSize    = 512
 	scrapeTimeout = 500 * time.Millisecond
+	// samplesPerScrape and minStageGrowth keep a host's records small enough to collect from hundreds of hosts.
+	samplesPerScrape = 5
+	minStageGrowth   = 0.01
 )
 
 // stageAccount identifies one series of a node's stage metrics.
@@ -40,6 +44,7 @@ type counterSampler struct {
 	nodes        []config.Node
 	byteCounts   *hostSample
 	stageSeconds map[stageAccount]float64
+	sampleCount  int
 }
 
 func newCounterSampler(p *plan, hostNames []string) *counterSampler {
@@ -60,13 +65,19 @@ func (s *counterSampler) addGrowth(ctx context.Context, files procfs.FS, sample 
 		sample.DiskWrittenBytes = current.DiskWrittenBytes - previous.DiskWrittenBytes
 	}
 	s.byteCounts = &current
+	if s.sampleCount++; s.sampleCount%samplesPerScrape != 0 {
+		return
+	}
 	for _, node := range s.nodes {
 		for account, seconds := range scrapeStageSeconds(ctx, node) {
-			// A restarted node counts from zero again.
-			if growth := seconds - s.stageSeconds[account]; growth > 0 {
-				sample.StageSeconds = append(sample.StageSeconds, stageSample{account, growth})
+			growth := seconds - s.stageSeconds[account]
+			if growth >= minStageGrowth {
+				sample.StageSeconds = append(sample.StageSeconds, stageSample{account, math.Round(growth*100) / 100})
 			}
-			s.stageSeconds[account] = seconds
+			// A restarted node counts from zero again, and a smaller growth counts for a later sample.
+			if growth >= minStageGrowth || growth < 0 {
+				s.stageSeconds[account] = seconds
+			}
 		}
 	}
 }

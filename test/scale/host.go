@@ -84,8 +84,8 @@ func (p *plan) startServer(ctx context.Context, database databaseCopy, serverInd
 		return p.createDatabase(ctx, database, server)
 	}
 	peer := database.servers[1-serverIndex]
-	// A running peer holds the data, even before its promotion.
-	if serverIndex == 0 && !isListening(ctx, peer.Address()) {
+	// A running peer holds the data, even before its promotion. A replacement must not depend on one connection attempt.
+	if serverIndex == 0 && !p.isRerun && !isListening(ctx, peer.Address()) {
 		return p.createDatabase(ctx, database, server)
 	}
 	if err := peer.WaitUntil(ctx, isFilledSQL); err != nil {

@@ -36,8 +36,8 @@ type loadRecorder struct {
 	histories map[string]*history
 }
 
-// runLoad sends a client host's share of the load through its gateway until ctx ends, and then looks
-// for every acknowledged transaction at every site.
+// runLoad sends a client host's share of the load through its gateway, from when the sources are ready until ctx ends.
+// It then looks for every acknowledged transaction at every site.
 func runLoad(ctx context.Context, p *plan, operands []string) error {
 	gateways := p.config.SelectNodes(config.RoleGateway, "", sourceSite)
 	hostIndex := slices.IndexFunc(gateways, func(node config.Node) bool {
@@ -45,6 +45,11 @@ func runLoad(ctx context.Context, p *plan, operands []string) error {
 	})
 	if hostIndex < 0 {
 		return fmt.Errorf("expected one of the client hosts %v, found %v", p.ClientHosts, operands)
+	}
+	if !p.isRerun {
+		if err := waitUntilReady(ctx, p.listCopies(sourceSite)); err != nil {
+			return err
+		}
 	}
 	recorder := &loadRecorder{histories: map[string]*history{}}
 	recorder.resetSample()

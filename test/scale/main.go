@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 )
 
 var commands = map[string]func(ctx context.Context, plan *plan, operands []string) error{
@@ -28,7 +29,9 @@ var commands = map[string]func(ctx context.Context, plan *plan, operands []strin
 func main() {
 	planPath := flag.String("plan", "plan.yaml", "the `file` that lists the hosts")
 	outputDirectory := flag.String("output", ".", "the `directory` of the measurements")
-	isRerun := flag.Bool("rerun", false, "start the first step without waiting for its fault")
+	isRerun := flag.Bool("rerun", false,
+		"run: do not wait for the first step's fault; host: replace a lost host; load: do not wait for the sources")
+	stepTimeout := flag.Duration("timeout", 15*time.Minute, "the limit on each step, and on the wait for its start")
 	flag.Parse()
 	command, isKnown := commands[flag.Arg(0)]
 	if !isKnown {
@@ -39,7 +42,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	plan, err := loadPlan(*planPath, *outputDirectory)
 	if err == nil {
-		plan.isRerun = *isRerun
+		plan.isRerun, plan.stepTimeout = *isRerun, *stepTimeout
 		err = command(ctx, plan, flag.Args()[1:])
 	}
 	stop()

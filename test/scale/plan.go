@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -35,11 +36,11 @@ const (
 type plan struct {
 	ShardCount int `yaml:"shards"`
 	// DatabaseHosts is keyed by SITE and, for onprem and cloud-a, by SITE-standby.
-	DatabaseHosts map[string][]string `yaml:"database_hosts"`
+	DatabaseHosts map[string]hostList `yaml:"database_hosts"`
 	// NodeHosts maps a database host to another host that runs its agents and log stores.
 	NodeHosts map[string]string `yaml:"node_hosts"`
 	// ClientHosts are in the source site. Each runs a gateway and a share of the load.
-	ClientHosts []string `yaml:"client_hosts"`
+	ClientHosts hostList `yaml:"client_hosts"`
 	// CoordinatorHosts has one host in each of the first three sites.
 	CoordinatorHosts []string `yaml:"coordinator_hosts"`
 	// LostHosts are the hosts of source primaries that the operator destroys in the step failover.
@@ -74,6 +75,7 @@ type plan struct {
 	copies                      []databaseCopy
 	nextPort                    int
 	isRerun                     bool
+	stepTimeout                 time.Duration
 }
 
 // databaseCopy is one shard at one site: its initial primary server, then its standby if it has one.
@@ -83,12 +85,15 @@ type databaseCopy struct {
 	servers    []*pgserver.Server
 }
 
-func (c databaseCopy) getDSN() string {
-	var addresses []string
+func (c databaseCopy) listAddresses() (addresses []string) {
 	for _, server := range c.servers {
 		addresses = append(addresses, server.Address())
 	}
-	return pgserver.FormatDSN(pgserver.Superuser, c.servers[0].Config().Password, devcluster.Database, addresses...) +
+	return addresses
+}
+
+func (c databaseCopy) getDSN() string {
+	return pgserver.FormatDSN(pgserver.Superuser, c.servers[0].Config().Password, devcluster.Database, c.listAddresses()...) +
 		"&connect_timeout=5"
 }
 
@@ -185,9 +190,11 @@ func (p *plan) addCopy(shardIndex int, site string) error {
 			return fmt.Errorf("database_hosts lists no host for %s", site+suffix)
 		}
 		// The hot shard has the first host to itself, and the others fill the remaining hosts in order.
+		// The last host has the remainder.
 		host := hosts[0]
 		if shardIndex > 0 && len(hosts) > 1 {
-			host = hosts[1+(shardIndex-1)*(len(hosts)-1)/(p.ShardCount-1)]
+			shardsPerHost := (p.ShardCount-2)/(len(hosts)-1) + 1
+			host = hosts[1+(shardIndex-1)/shardsPerHost]
 		}
 		node := p.addNode(fmt.Sprintf("%s-%d%s", site, shardIndex, suffix), site, cmp.Or(p.NodeHosts[host], host),
 			roles[serverIndex:]...)

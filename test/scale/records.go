@@ -64,7 +64,7 @@ type hostSample struct {
 	ReceivedBytes    uint64 `json:"received_bytes"`
 	DiskReadBytes    uint64 `json:"disk_read_bytes"`
 	DiskWrittenBytes uint64 `json:"disk_written_bytes"`
-	// StageSeconds has the growth of the stage metrics of the host's nodes.
+	// StageSeconds has the growth of the stage metrics of the host's nodes, in one of samplesPerScrape samples.
 	StageSeconds []stageSample `json:"stage_seconds,omitempty"`
 	// WaitEvents counts the samples of the application's running statements, by shard and wait event.
 	WaitEvents map[string]map[string]int `json:"wait_events,omitempty"`

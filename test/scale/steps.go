@@ -8,12 +8,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
+	"lagproof.dev/lagproof/internal/observe/status"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
 
@@ -26,11 +25,13 @@ type step struct {
 	waitForStart func(context.Context, *plan) error
 	// run stores what it measured in the result, and returns an error if a promise did not hold.
 	run func(context.Context, *plan, *stepResult) error
+	// describeDelays, if set, replaces describeClusterDelays in the step's progress messages.
+	describeDelays func(context.Context, *plan) string
 }
 
 var steps = []step{
-	{name: "ready", run: waitForDatabases},
-	{name: "steady", run: observeSteadyLoad},
+	{name: "ready", run: waitForDatabases, describeDelays: describeUnreadyCopies},
+	{name: "steady", waitForStart: waitForLoad, run: observeSteadyLoad},
 	{name: "copy", run: copyToTargets},
 	{name: "lag", run: corruptLaggingSite},
 	{name: "isolation", waitForStart: waitForIsolation, run: observeIsolation},
@@ -44,8 +45,8 @@ var steps = []step{
 	newCutoverStep("cutover", targetSite),
 	newCutoverStep("rollback", sourceSite),
 	{name: "promote", waitForStart: waitForLostSite, run: promoteSite},
-	{name: "compare", run: compareCopies},
-	{name: "throughput", run: measureThroughput},
+	{name: "compare", waitForStart: waitForEndOfLoad, run: compareCopies},
+	{name: "throughput", waitForStart: waitForEndOfLoad, run: measureThroughput},
 }
 
 // runSteps stops at the first failure, but not at a missed goal.
@@ -61,8 +62,11 @@ func runSteps(ctx context.Context, p *plan, names []string) error {
 	for index, current := range selected {
 		if current.waitForStart != nil && (index > 0 || !p.isRerun) {
 			// The last sample of the previous step must not include the fault.
-			if err := errors.Join(host.Sleep(ctx, time.Second), current.waitForStart(ctx, p)); err != nil {
-				return err
+			err := p.runWithProgress(ctx, current, func(ctx context.Context) error {
+				return errors.Join(host.Sleep(ctx, time.Second), current.waitForStart(ctx, p))
+			})
+			if err != nil {
+				return fmt.Errorf("%s FAILED to start: %w", current.name, err)
 			}
 		}
 		if err := p.recordStep(ctx, stepFileName, current); err != nil {
@@ -75,7 +79,9 @@ func runSteps(ctx context.Context, p *plan, names []string) error {
 func (p *plan) recordStep(ctx context.Context, fileName string, current step) error {
 	log.Printf("%s has started", current.name)
 	record := stepRecord{Name: current.name, StartTime: time.Now()}
-	err := current.run(ctx, p, &record.stepResult)
+	err := p.runWithProgress(ctx, current, func(ctx context.Context) error {
+		return current.run(ctx, p, &record.stepResult)
+	})
 	record.EndTime = time.Now()
 	if err != nil {
 		record.Description, record.Failure = "", joinLines(err.Error())
@@ -92,27 +98,18 @@ func (p *plan) recordStep(ctx context.Context, fileName string, current step) er
 
 func joinLines(text string) string { return strings.Join(strings.Fields(text), " ") }
 
-func waitForDatabases(ctx context.Context, p *plan, result *stepResult) error {
-	var group errgroup.Group
-	for _, database := range p.copies {
-		condition := fmt.Sprintf(
-			"%s AND (SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync' AND state = 'streaming') = %d",
-			isFilledSQL, len(database.servers)-1,
-		)
-		group.Go(func() error { return database.servers[0].WaitUntil(ctx, condition) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	var totalBytes atomic.Int64
-	err := forEachCopy(ctx, p.listCopies(sourceSite), func(_ databaseCopy, connection *pgx.Conn) error {
-		var byteCount int64
-		err := connection.QueryRow(ctx, "SELECT pg_database_size(current_database())").Scan(&byteCount)
-		totalBytes.Add(byteCount)
-		return err
+// waitForLoad returns once the gateways have every connection of the load.
+func waitForLoad(ctx context.Context, p *plan) error {
+	logWait(fmt.Sprintf("the load has %d connections", p.ConnectionCount))
+	_, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool { return cluster.ClientCount >= p.ConnectionCount })
+	return err
+}
+
+func waitForEndOfLoad(ctx context.Context, p *plan) error {
+	logWait("the load has stopped")
+	_, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool {
+		return cluster.ClientCount == 0 && cluster.SilentGatewayCount == 0
 	})
-	result.describef("%d shards, %d nodes, %.1f GB at the source",
-		p.ShardCount, len(p.config.Nodes), float64(totalBytes.Load())/1e9)
 	return err
 }
 
@@ -121,8 +118,7 @@ func observeSteadyLoad(ctx context.Context, _ *plan, result *stepResult) error {
 	return host.Sleep(ctx, steadyDuration)
 }
 
-// compareCopies has each server compute a full-scan MD5 checksum, which shares nothing with the verifier. The load must
-// have stopped.
+// compareCopies has each server compute a full-scan MD5 checksum, which shares nothing with the verifier.
 func compareCopies(ctx context.Context, p *plan, result *stepResult) error {
 	cluster, err := p.getStatus(ctx)
 	if err := errors.Join(err, p.requireMatch(ctx)); err != nil {

@@ -14,7 +14,7 @@ import (
 
 const changesPerTransaction = 10
 
-// measureThroughput drains an equal backlog on the last 1, 8, 64... shards. The load must have stopped.
+// measureThroughput drains an equal backlog on the last 1, 8, 64... shards.
 func measureThroughput(ctx context.Context, p *plan, result *stepResult) error {
 	var results []string
 	for shardCount := 1; shardCount <= p.ShardCount; shardCount *= 8 {
