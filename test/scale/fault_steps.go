@@ -145,35 +145,39 @@ func waitForLostHosts(ctx context.Context, p *plan) error {
 
 // promoteStandbys does an HA manager's work after the permanent loss of hosts of the source site, and
 // waits for the match. A shard whose agent was lost too matches only after the start of the replacement host.
-func promoteStandbys(ctx context.Context, p *plan, result *stepResult) (err error) {
-	stopReads := p.startRegionalReads(ctx)
-	defer stopReads()
-	var group errgroup.Group
-	for _, database := range p.listLostCopies() {
-		group.Go(func() error { return promoteStandby(ctx, database) })
-	}
-	if err := group.Wait(); err != nil {
+func promoteStandbys(ctx context.Context, p *plan, result *stepResult) error {
+	copies, agentStates := p.listLostCopies(), map[string]string{}
+	readPause, err := p.measureRegionalReads(ctx, copies, func() (err error) {
+		var group errgroup.Group
+		for _, database := range copies {
+			group.Go(func() error { return promoteStandby(ctx, database) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for _, database := range copies {
+			shard := getShardName(database.shardIndex)
+			agentStates[shard] = "survived"
+			if slices.Contains(p.LostHosts, getHostName(p.config.SelectNodes(config.RoleAgent, shard, sourceSite)[0].Address)) {
+				agentStates[shard] = "lost"
+			}
+		}
+		logWait("the hosts are replaced; their standbys are promoted")
+		result.ShardSeconds, err = p.timeNextMatches(ctx, time.Now())
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	promotionTime, agentStates := time.Now(), map[string]string{}
-	for _, database := range p.listLostCopies() {
-		shard := getShardName(database.shardIndex)
-		agentStates[shard] = "lost"
-		if isListening(ctx, p.config.SelectNodes(config.RoleAgent, shard, sourceSite)[0].Address) {
-			agentStates[shard] = "survived"
-		}
-	}
-	logWait("the hosts are replaced; their standbys are promoted")
-	result.ShardSeconds, err = p.timeNextMatches(ctx, promotionTime)
 	var matches []string
-	for _, database := range p.listLostCopies() {
+	for _, database := range copies {
 		shard := getShardName(database.shardIndex)
 		matches = append(matches, fmt.Sprintf("%s %.1f s (agent %s)", shard, result.ShardSeconds[shard], agentStates[shard]))
 	}
 	result.checkGoal(result.ShardSeconds.getMaximum(), failoverGoalSeconds)
-	result.describef("match after the promotion: %s; regional reads paused for %.1f s",
-		strings.Join(matches, ", "), stopReads().Seconds())
-	return errors.Join(err, p.requireMatch(ctx))
+	result.describef("match after the promotion: %s; their regional reads paused for %.1f s",
+		strings.Join(matches, ", "), readPause.Seconds())
+	return p.requireMatch(ctx)
 }
 
 func observeStandbys(ctx context.Context, p *plan, result *stepResult) error {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -30,16 +29,19 @@ const dropLogSlotTemplate = `
 
 // dropLogSlots causes a gap in the log of each shard of the source site, and waits for the next match.
 func dropLogSlots(ctx context.Context, p *plan, result *stepResult) error {
-	stopReads := p.startRegionalReads(ctx)
-	defer stopReads()
-	statement := fmt.Sprintf(dropLogSlotTemplate, control.SlotPrefix+string(control.SlotLog))
-	err := executeOnCopies(ctx, p.listCopies(sourceSite), statement)
+	copies := p.listCopies(sourceSite)
+	readPause, err := p.measureRegionalReads(ctx, copies, func() error {
+		err := executeOnCopies(ctx, copies, fmt.Sprintf(dropLogSlotTemplate, control.SlotPrefix+string(control.SlotLog)))
+		if err == nil {
+			result.ShardSeconds, err = p.timeNextMatches(ctx, time.Now())
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	result.ShardSeconds, err = p.timeNextMatches(ctx, time.Now())
 	result.checkGoal(result.ShardSeconds.getMaximum(), lostSlotGoalSeconds)
 	result.describef("every shard matches again (%s); regional reads paused for %.1f s",
-		result.ShardSeconds, stopReads().Seconds())
-	return errors.Join(err, p.requireMatch(ctx))
+		result.ShardSeconds, readPause.Seconds())
+	return p.requireMatch(ctx)
 }
