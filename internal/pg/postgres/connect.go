@@ -119,6 +119,7 @@ func ParsePoolConfig(database Database, component string) (*pgxpool.Config, erro
 	primaryHistory.sortHosts(&config.Config)
 	poolConfig.BeforeConnect = func(_ context.Context, config *pgx.ConnConfig) error {
 		primaryHistory.sortHosts(&config.Config)
+		config.DialFunc = deposedServers.abortDialsAtDeposal(config.DialFunc)
 		return nil
 	}
 	if config.ConnectTimeout == 0 {

@@ -22,7 +22,9 @@ const (
 var errDeposed = errors.New("another host of the connection string has been promoted to a later timeline")
 
 // deposedServers makes this process leave a primary whose standby was promoted, even if it still runs or is silent.
-var deposedServers = serverRegistry{startTimes: map[string]string{}, sockets: map[string][]weak.Pointer[net.TCPConn]{}}
+var deposedServers = serverRegistry{
+	startTimes: map[string]string{}, sockets: map[string][]weak.Pointer[net.TCPConn]{}, deposals: map[string]chan struct{}{},
+}
 
 // serverRegistry is keyed by IP address and port.
 type serverRegistry struct {
@@ -30,6 +32,37 @@ type serverRegistry struct {
 	// startTimes identifies the deposed run of each server.
 	startTimes map[string]string
 	sockets    map[string][]weak.Pointer[net.TCPConn]
+	// deposals has the channel that the next deposal of each server closes.
+	deposals map[string]chan struct{}
+}
+
+func (r *serverRegistry) getNextDeposal(address string) chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.deposals[address] == nil {
+		r.deposals[address] = make(chan struct{})
+	}
+	return r.deposals[address]
+}
+
+// abortDialsAtDeposal returns dial for a single connection. Its dials to a server fail once that server has been deposed
+// since the first of them. Otherwise pgx would try for 15 s to send a cancel request for a closed connection to a silent
+// host, and that connection would count against the size of its pool meanwhile.
+func (r *serverRegistry) abortDialsAtDeposal(dial pgconn.DialFunc) pgconn.DialFunc {
+	var deposals sync.Map
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		deposal, _ := deposals.LoadOrStore(address, r.getNextDeposal(address))
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			select {
+			case <-deposal.(chan struct{}):
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+		return dial(ctx, network, address)
+	}
 }
 
 // trackSockets returns dial, except that deposeServer can close its connections.
@@ -61,6 +94,10 @@ func (r *serverRegistry) deposeServer(run serverRun) bool {
 		}
 	}
 	delete(r.sockets, run.address)
+	if deposal := r.deposals[run.address]; deposal != nil {
+		close(deposal)
+		delete(r.deposals, run.address)
+	}
 	return true
 }
 
