@@ -18,7 +18,7 @@ seeded_site: cloud-c
 data_directory: /var/lib/lagproof-scale
 password: replace-this-password
 shipments: 1600000
-documents: 133000
+documents: 127000
 changes_per_second: 120000
 connections: 9000
 scans_per_transaction: 4
