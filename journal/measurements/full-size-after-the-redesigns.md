@@ -81,6 +81,8 @@ for 77 core-hours. These machines had an older processor. One source had 24 to 3
 | The same beside the long transactions | 13.1 s; 13.3 s | 10 s; 5 s |
 | A failover on PostgreSQL 15 to a standby of eight cores | 6.6 s; 7.1 s | 10 s; 5 s |
 
+**The three pauses of regional reads are void.** The runner's reader [never logged in](scale-test.md#rehearsal-with-a-network-namespace-for-each-host), so each is only its step's duration.
+
 The application kept its rate throughout. No slot was lost in the copy. All 24.9 million acknowledged transactions were in all copies, and the checksums of 110 million rows agreed.
 
 **The first cutover could not start.** A dry run had left its connections on the targets, the link broke, and the gateways closed them unnoticed. Those 300 to 430 backends

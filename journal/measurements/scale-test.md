@@ -154,6 +154,18 @@ failed every 2 s, which slows a reconnection of capture. We do not know what tha
   the runner's timeout, and passed after the replacement. The cutover between those two changed nothing, because the primary was still there. We left all three out of the latency figures.
 - Not run: `throughput`, and the loss of the hot shard's primary. The power loss hit one shard, because only a single shard fits on the disk that drops unsynced writes.
 
+## Rehearsal with a network namespace for each host
+
+Seven steps had not run since the redesigns of the copy, capture and the gateway. Each host had its own network namespace, so that a partition or a destroyed host is silent,
+as on separate machines; there was no link delay. With three shards and 200 changes/s, all 17 steps passed without a change to their checks.
+
+| Finding | Change |
+|---|---|
+| After the loss of a primary's host, a surviving agent needed 21.5 s for the next match, although the new log generation began after 1 s. The agent closes its sockets to a deposed server. pgx then tries for 15 s to send that host a cancel request, and the pool keeps each slot until then, so no marker was emitted. Tests on one machine kill the server, whose port then refuses at once. | The deposal aborts those dials. |
+| The pause of regional reads equalled the step's duration, also for a shard that had no fault. The reader had `sslmode=disable`, which a gateway refuses from another host, and it ignored errors. The four-shard run had the same equality three times, and we had published it. | The reader uses TLS and reads the affected shards. The step fails if one does not answer. |
+| In two earlier runs a step waited in silence for one lost or slow host. | Each step logs the silent hosts, late copies and blockers every 30 s, and has a timeout. |
+| A replacement host created a new primary if one connection to its peer failed. | With `-rerun` it always waits for the peer. |
+
 ## Details omitted from the manual
 
 ### Scale test
