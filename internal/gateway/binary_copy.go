@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"math/bits"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -39,11 +41,15 @@ func (v *typeView) checkCopyRow(frame *wire.Frame) (isComplete bool, err error) 
 	return true, nil
 }
 
-// mayHaveChangedID reports whether the whole of value parses as an array or a record with a type that the client knows by another ID.
+// mayHaveChangedID reports whether the whole of value parses as an array or a record with a type that the client knows by
+// another ID, or as a range or multirange of such values.
 func (v *typeView) mayHaveChangedID(value binaryValue, depth int) bool {
 	const minSize, dimensionSize, maxDimensionCount, maxFieldCount = 12, 8, 6, 1664
 	if len(value) < minSize || depth == 0 {
 		return false
+	}
+	if slices.ContainsFunc(splitRange(value), func(part binaryValue) bool { return v.mayHaveChangedID(part, depth-1) }) {
+		return true
 	}
 	isChanged := func(id uint32) bool {
 		translated, _ := v.server.TranslateID(id, v.client)
@@ -78,4 +84,29 @@ func (v *typeView) mayHaveChangedID(value binaryValue, depth int) bool {
 		hasChangedID = hasChangedID || isChanged(id)
 	}
 	return isValid && len(value) == 0 && hasChangedID
+}
+
+// splitRange returns the bounds of value if it parses as a range, and otherwise its ranges if it parses as a multirange.
+func splitRange(value binaryValue) []binaryValue {
+	const infiniteBoundFlags = 0x18
+	if bounds := splitValues(value[1:], 2-bits.OnesCount8(value[0]&infiniteBoundFlags)); bounds != nil {
+		return bounds
+	}
+	count := value.takeInteger()
+	return splitValues(value, int(count))
+}
+
+// splitValues returns nil unless values consists of count values that are not empty, each after its length.
+func splitValues(values binaryValue, count int) (parts []binaryValue) {
+	for range count {
+		length := int(values.takeInteger())
+		if length == 0 || length > len(values) {
+			return nil
+		}
+		parts = append(parts, values.take(length))
+	}
+	if len(values) > 0 {
+		return nil
+	}
+	return parts
 }

@@ -81,8 +81,12 @@ func TestBinaryCopyNeverSendsTheTargetsTypeIDs(t *testing.T) {
 		f := startFixtureWithTypes(t, mode)
 		const plainSQL = `COPY (SELECT n, n::int8, n::numeric, ARRAY[n, n], make_interval(days => n), 'sad'::mood, ROW(n, 'a'), NULL, repeat('a', n / 17000 * 500000)
 			FROM generate_series(16384, 17000) AS n) TO STDOUT (FORMAT binary)`
+		f.executeAtBothSites("CREATE TYPE stage AS (mood mood); CREATE TYPE stage_range AS RANGE (subtype = stage)")
 		var copies []func()
-		for _, value := range []string{"ARRAY['sad'::mood]", "'{}'::mood[]", "'{{NULL},{sad}}'::mood[]", "ROW(NULL::mood, 1)", "ARRAY[ROW(repeat('a', 500000), ROW('sad'::mood))]"} {
+		for _, value := range []string{
+			"ARRAY['sad'::mood]", "'{}'::mood[]", "'{{NULL},{sad}}'::mood[]", "ROW(NULL::mood, 1)", "ARRAY[ROW(repeat('a', 500000), ROW('sad'::mood))]",
+			"stage_range(ROW('sad'), ROW('happy'), '()')", "stage_multirange(stage_range(NULL, ROW('sad')))",
+		} {
 			client := f.connectClient()
 			executeSQL(t, client, "SELECT 'mood'::regtype")
 			var before, after bytes.Buffer

@@ -8,6 +8,6 @@
 - **Rejected.** COPY does not describe its columns, so translation would also rewrite a `bytea` that looks like an array.
   Ending the session at every binary COPY would hit exports without such types.
 - **Cost.** Such a session must reconnect, as must one whose `bytea` has that form. Its binary rows are buffered whole.
-  IDs inside a range over a composite type are not found. `clients/binary_copy_of_enum_array_ends_session` and
-  `clients/binary_copy_of_range_keeps_target_type_id` in `test/knownbugs` show both; no fix of the range was tried.
+  `clients/binary_copy_of_enum_array_ends_session` in `test/knownbugs` shows that. The first fix did not look inside a
+  range or multirange over a composite type.
 - **Test.** `TestBinaryCopyNeverSendsTheTargetsTypeIDs` in `internal/gateway`.
