@@ -40,6 +40,21 @@ func TestStatementThatTheTargetPreparedBeforeItsDDLIsPreparedAgain(t *testing.T)
 	executeSQL(t, client, "PREPARE dropped AS SELECT 1")
 }
 
+// This shows the fault of statement_prepared_before_target_collation_fails in test/knownbugs, whose script depends on a race.
+func TestKnownBugStatementThatTheTargetPreparedBeforeANewCollationFails(t *testing.T) {
+	f := startFixture(t)
+	f.executeAtBothSites("CREATE TABLE shipment (note text)")
+	const ddlSQL = `ALTER TABLE shipment ALTER note TYPE text COLLATE "C"`
+	client := f.connectClient()
+	executeSQL(t, client, ddlSQL)
+	executeSQL(t, client, "PREPARE list AS TABLE shipment")
+	require.NoError(t, f.prepareAttempt(targetSite))
+	require.NoError(t, f.holdAttempt(testTimeout))
+	pgtest.Exec(t, f.getCopyDSN(targetSite), ddlSQL)
+	f.decideAttempt(topology.CutoverCommitted)
+	requireSQLState(t, pgerrcode.FeatureNotSupported, trySQL(client, "EXECUTE list"))
+}
+
 func TestSettingNamesInParametersAndShiftJISMove(t *testing.T) {
 	runInBothModes(t, 1, func(t *testing.T, f *fixture) {
 		const assignSQL = "SELECT length(E'\x95\\'); SET app.tenant = 7"

@@ -35,7 +35,7 @@ const (
 
 // intermittentBugs depend on a race inside the product, so a run without the fault proves nothing.
 var intermittentBugs = []string{
-	// The first attempt usually aborts for the DDL, and the second reads the session again.
+	// The target usually applies the DDL in time. A test in internal/gateway shows the fault without that race.
 	"clients/statement_prepared_before_target_collation_fails",
 	"repair/table_rewrite_loses_replica_slot",
 }
