@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	clientmodel "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
@@ -101,7 +102,8 @@ func readByteCounts(files procfs.FS) (counts hostSample) {
 	return counts
 }
 
-func scrapeStageSeconds(ctx context.Context, node config.Node) map[stageAccount]float64 {
+// scrapeMetrics returns nil if node does not answer.
+func scrapeMetrics(ctx context.Context, node config.Node) map[string]*clientmodel.MetricFamily {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.MonitoringAddress+"/metrics", nil)
@@ -112,7 +114,11 @@ func scrapeStageSeconds(ctx context.Context, node config.Node) map[stageAccount]
 	defer func() { _ = response.Body.Close() }()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, _ := parser.TextToMetricFamilies(response.Body)
-	seconds := map[stageAccount]float64{}
+	return families
+}
+
+func scrapeStageSeconds(ctx context.Context, node config.Node) map[stageAccount]float64 {
+	families, seconds := scrapeMetrics(ctx, node), map[stageAccount]float64{}
 	for _, name := range []string{"lagproof_stage_seconds_total", "lagproof_stage_backend_seconds_total"} {
 		for _, metric := range families[name].GetMetric() {
 			labels := map[string]string{}

@@ -71,7 +71,7 @@ func (p *plan) describeClusterDelays(ctx context.Context) string {
 		}
 		lateCopies = append(lateCopies, description)
 	}
-	return fmt.Sprintf("%d clients", cluster.ClientCount) + formatList("hosts with a silent node", silentHosts) +
+	return fmt.Sprintf("%d clients", p.countClients(ctx)) + formatList("hosts with a silent node", silentHosts) +
 		formatList("late copies", lateCopies) + formatList("blockers", listBlockers(cluster))
 }
 

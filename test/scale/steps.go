@@ -12,7 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"lagproof.dev/lagproof/internal/observe/status"
+	"lagproof.dev/lagproof/internal/config"
 	"lagproof.dev/lagproof/internal/platform/host"
 )
 
@@ -98,19 +98,27 @@ func (p *plan) recordStep(ctx context.Context, fileName string, current step) er
 
 func joinLines(text string) string { return strings.Join(strings.Fields(text), " ") }
 
-// waitForLoad returns once the gateways have every connection of the load.
+// countClients returns the number of connections to the client hosts' gateways, or -1 if one does not answer.
+// The status would omit those gateways after a promotion, because their site is lost.
+func (p *plan) countClients(ctx context.Context) (clientCount int) {
+	for _, gateway := range p.config.SelectNodes(config.RoleGateway, "", sourceSite) {
+		series := scrapeMetrics(ctx, gateway)["lagproof_gateway_clients"].GetMetric()
+		if len(series) != 1 {
+			return -1
+		}
+		clientCount += int(series[0].GetGauge().GetValue())
+	}
+	return clientCount
+}
+
 func waitForLoad(ctx context.Context, p *plan) error {
-	logWait(fmt.Sprintf("the load has %d connections", p.ConnectionCount))
-	_, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool { return cluster.ClientCount >= p.ConnectionCount })
-	return err
+	return waitUntil(ctx, fmt.Sprintf("the load has %d connections", p.ConnectionCount), func() bool {
+		return p.countClients(ctx) >= p.ConnectionCount
+	})
 }
 
 func waitForEndOfLoad(ctx context.Context, p *plan) error {
-	logWait("the load has stopped")
-	_, err := p.waitForStatus(ctx, func(cluster *status.Cluster) bool {
-		return cluster.ClientCount == 0 && cluster.SilentGatewayCount == 0
-	})
-	return err
+	return waitUntil(ctx, "the load has stopped", func() bool { return p.countClients(ctx) == 0 })
 }
 
 func observeSteadyLoad(ctx context.Context, _ *plan, result *stepResult) error {
