@@ -33,8 +33,8 @@ const Endpoint rpc.Endpoint[Request, Response] = "/adopt"
 
 const (
 	component = "adopt"
-	// beginSQL bounds the wait for another client of the database.
-	beginSQL = "BEGIN; SET LOCAL lock_timeout = '10s'"
+	// beginSQL bounds the wait for another client of the database. It exceeds the 15 s for which an inherited fence delays a writer.
+	beginSQL = "BEGIN; SET LOCAL lock_timeout = '20s'"
 	// terminateSessionsSQL ends the connections that nodes opened before the database had its contents or its identity.
 	terminateSessionsSQL = `
 		SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity

@@ -17,6 +17,7 @@ import (
 	"lagproof.dev/lagproof/internal/schema/access"
 	"lagproof.dev/lagproof/internal/schema/control"
 	"lagproof.dev/lagproof/internal/schema/ddl"
+	"lagproof.dev/lagproof/internal/schema/fence"
 	"lagproof.dev/lagproof/internal/schema/install"
 	"lagproof.dev/lagproof/internal/schema/internal/agent"
 	"lagproof.dev/lagproof/internal/schema/preflight"
@@ -25,7 +26,18 @@ import (
 
 // removeInheritedSQL drops the installation that a dump or a physical copy has inherited, whose OIDs, fence and
 // identity are another copy's. It keeps the captured statements, quarantine and lost changes in temporary tables.
+// It locks the fenced tables first, because a writer holds its table while the inherited fence locks objects of schema lagproof.
 const removeInheritedSQL = `
+DO $block$ DECLARE fenced_table regclass; BEGIN
+    FOR fenced_table IN
+        SELECT tgrelid FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid
+        WHERE tgname = '` + fence.TriggerName + `' AND relkind IN ('r', 'p') AND relpersistence <> 't'
+            AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(tgrelid, 'UPDATE, DELETE, TRUNCATE')
+        ORDER BY relispartition, tgrelid
+    LOOP
+        EXECUTE format('LOCK TABLE ONLY %s', fenced_table);
+    END LOOP;
+END $block$;
 CREATE TEMPORARY TABLE inherited_history (token uuid) ON COMMIT DROP;
 ` + ddl.DropTriggersSQL + `
 DO $block$ BEGIN
