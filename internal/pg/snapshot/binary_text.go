@@ -59,16 +59,20 @@ func appendJSONB(text, value []byte) ([]byte, bool) {
 func appendBoolean(text []byte, number int64) []byte { return append(text, "ft"[number&1]) }
 func appendInteger(text []byte, number int64) []byte { return strconv.AppendInt(text, number, 10) }
 
+// hexDigitPairs has the two digits of each byte, in little-endian order.
+var hexDigitPairs = func() (pairs [256]uint16) {
+	for value := range pairs {
+		pairs[value] = binary.LittleEndian.Uint16(hex.AppendEncode(nil, []byte{byte(value)}))
+	}
+	return pairs
+}()
+
 // appendBytea converts four bytes at a time, because hex.Encode takes as long as the hash of its result.
 func appendBytea(text, value []byte) ([]byte, bool) {
 	text = slices.Grow(append(text, `\x`...), 2*len(value))
 	for ; len(value) >= 4; value = value[4:] {
-		spread := uint64(binary.LittleEndian.Uint32(value))
-		spread = (spread | spread<<16) & 0x0000FFFF0000FFFF
-		spread = (spread | spread<<8) & 0x00FF00FF00FF00FF
-		nibbles := (spread>>4 | spread<<8) & 0x0F0F0F0F0F0F0F0F
-		isLetter := (nibbles + 0x0606060606060606) >> 4 & 0x0101010101010101
-		text = binary.LittleEndian.AppendUint64(text, nibbles+0x3030303030303030+isLetter*('a'-'0'-10))
+		text = binary.LittleEndian.AppendUint64(text, uint64(hexDigitPairs[value[0]])|uint64(hexDigitPairs[value[1]])<<16|
+			uint64(hexDigitPairs[value[2]])<<32|uint64(hexDigitPairs[value[3]])<<48)
 	}
 	return hex.AppendEncode(text, value), true
 }
