@@ -89,7 +89,7 @@ func (r readRequest) allowsStandby() bool {
 
 // readRows returns the compressed response to request, and calls onBlock after each block. claim may be nil.
 func readRows(ctx context.Context, conn *pgx.Conn, request readRequest, claim RangeClaim, onBlock func()) (*response, error) {
-	writer, release := newBlockWriter(ctx, &readHeader{UsesS2: request.UsesS2}, onBlock)
+	writer, release := newBlockWriter(ctx, &readHeader{}, onBlock)
 	defer release()
 	if len(request.Keys) > 1 || request.Range.End-request.Range.Start > 1 {
 		writer.limit = request.getResponseLimit()
@@ -171,7 +171,7 @@ func (w *blockWriter) Write(row []byte) (int, error) {
 func (w *blockWriter) flushBlock() {
 	if len(w.buffers.rows) > 0 {
 		defer stage.Enter(w.ctx, stage.Computing)()
-		w.buffers.compressed = compressBlock(w.buffers.compressed, w.buffers.rows, w.header.UsesS2)
+		w.buffers.compressed = blockEncoder.EncodeAll(w.buffers.rows, w.buffers.compressed[:0])
 		w.blocks, w.buffers.rows = append(w.blocks, bytes.Clone(w.buffers.compressed)), w.buffers.rows[:0]
 		w.onBlock()
 	}

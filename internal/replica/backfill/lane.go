@@ -31,8 +31,6 @@ type lane struct {
 	loaderLimit, loaderCount int
 	// isOrdered is true if the chunks must be loaded in physical order.
 	isOrdered bool
-	// usesS2 is the result of prefersS2 for the last chunk from the donor.
-	usesS2 bool
 	// tables may have an unclaimed range.
 	tables []*tableLoad
 }

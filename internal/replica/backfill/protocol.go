@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"lagproof.dev/lagproof/internal/change"
 	"lagproof.dev/lagproof/internal/pg/catalog"
 	"lagproof.dev/lagproof/internal/pg/snapshot"
@@ -18,7 +20,7 @@ const (
 	barrierEndpoint rpc.Endpoint[barrierRequest, barrier]         = "/backfill/barrier"
 	exportEndpoint  rpc.Endpoint[exportRequest, exportedSnapshot] = "/backfill/export"
 	leaseEndpoint   rpc.Endpoint[leaseRequest, rpc.Empty]         = "/backfill/lease"
-	// readEndpoint sends a readHeader, then compressed blocks of row data.
+	// readEndpoint sends a readHeader, then zstd blocks of row data.
 	readEndpoint rpc.StreamEndpoint[readRequest] = "/backfill/read"
 )
 
@@ -92,8 +94,6 @@ type readRequest struct {
 	Keys    []snapshot.Key      `json:"keys"`
 	// IsKeysOnly asks for the keys of Range, as consecutive change.Tuples.
 	IsKeysOnly bool `json:"is_keys_only"`
-	// UsesS2 asks for blocks in S2 instead of zstd. See prefersS2.
-	UsesS2 bool `json:"uses_s2"`
 	// ExpectedBytes estimates the uncompressed size of the response.
 	ExpectedBytes int64 `json:"expected_bytes"`
 	// Exported, if not nil, is the snapshot to read in.
@@ -122,14 +122,24 @@ type readHeader struct {
 	IsTooLarge bool `json:"is_too_large"`
 	// IsText is true if the rows are a replica's, and so in snapshot.CopyText.
 	IsText bool `json:"is_text"`
-	// UsesS2 is true if the blocks are in S2.
-	UsesS2 bool `json:"uses_s2"`
 	// WaitDuration is the part of the read that does not depend on its size: the statements around the rows, which are slow on
 	// a busy server, and the waits for a standby's replay or a replica's applier.
 	WaitDuration time.Duration `json:"wait_duration"`
 	// RowsDuration is the part that depends on the table: reading, hashing and compressing its rows, and waiting for the digest index.
 	RowsDuration time.Duration `json:"rows_duration"`
 }
+
+const (
+	blockSize = 256 << 10
+	// maxBlockSize allows for a block that ends with the largest row that PostgreSQL can send.
+	maxBlockSize = blockSize + 1<<30
+)
+
+// The options are constant and valid, so the constructors cannot fail.
+var (
+	blockEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(blockSize))
+	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlockSize))
+)
 
 // response is the result of a read. Its blocks are compressed on the donor, and uncompressed on a target.
 type response struct {
@@ -153,7 +163,7 @@ func (r *response) decodeMessage(message []byte) (int, error) {
 	if r.header == nil {
 		return 0, r.addMessage(message)
 	}
-	block, err := decompressBlock(message, r.header.UsesS2)
+	block, err := blockDecoder.DecodeAll(message, nil)
 	if err != nil {
 		return 0, fmt.Errorf("decompress a block of %d bytes: %w", len(message), err)
 	}

@@ -368,7 +368,6 @@ func (r *round) startTransfer(next *chunk) {
 	r.changeUsage(next.table.lane, next.ExpectedBytes, 1)
 	r.changeTransferUsage(next, 1)
 	read := r.newReadRequest(next.table.tableState)
-	read.UsesS2 = next.table.lane.usesS2
 	r.start(func() func() error {
 		defer cancel(nil)
 		ctx, worker := stage.StartWorker(ctx, stage.Transfer)
@@ -407,7 +406,6 @@ func (r *round) recordTransfer(received *chunk, endTime time.Time, err error) {
 		}
 		header := received.response.header
 		received.table.lane.readWindow.recordLatency(received.ExpectedBytes, header.RowsDuration, targetLatency)
-		received.table.lane.usesS2 = prefersS2(header.RowsDuration, endTime.Sub(received.headerTime), targetLatency)
 		// Like a round trip, the other windows must cover the donor's fixed delay and its work on this table.
 		received.startTime = received.startTime.Add(min(header.WaitDuration+header.RowsDuration, policy.directDuration))
 		r.proposalWindow.recordLatency(received.ExpectedBytes, endTime.Sub(received.startTime), targetLatency)
