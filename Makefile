@@ -32,15 +32,18 @@ lint: setup-test
 	go vet ./...
 	GOLANGCI_LINT_CACHE='$(TOOLS_DIRECTORY)/lint-cache$(CURDIR)' golangci-lint run ./...
 
-# Each test runs its own servers, so only a few packages and tests run at once, and the whole-cluster tests last.
-# More would starve them of CPU and disk. -p also limits the compiler, hence the separate build.
+# Each test runs its own servers, so the number of tests that run at once follows CORE_COUNT, and the packages of
+# whole-cluster tests run one at a time. More would starve them of CPU and disk. -p also limits the compiler, hence the
+# separate build. The tests need at least 8 cores and 32 GiB of memory.
 # By default the race detector remaps the shadow memory of each large allocation. The page faults that follow interrupt
 # every core, which stalls the tests on a virtual machine whose host is busy (journal/measurements/rare-races.md).
+CORE_COUNT ?= $(shell nproc)
+divide_cores = $(shell echo $$((($(CORE_COUNT) + $(1) - 1) / $(1))))
 test: export GORACE += clear_shadow_mmap_threshold=1073741824
 test: setup-test build
 	go build -race ./...
-	go test -race -p 4 -parallel 10 -timeout 15m ./cmd/... ./internal/...
-	go test -race -timeout 25m $$(go list ./test/... | grep -v /test/knownbugs)
-	go test -race -timeout 25m -parallel 14 ./test/knownbugs
+	go test -race -p $(call divide_cores,4) -parallel 6 -timeout 30m ./cmd/... ./internal/...
+	go test -race -p 1 -timeout 60m $$(go list ./test/... | grep -v /test/knownbugs)
+	go test -race -parallel $(call divide_cores,2) -timeout 40m ./test/knownbugs
 
 include $(wildcard make/*.mk)

@@ -17,7 +17,7 @@ const (
 	Timeout = 2 * time.Minute
 
 	pollInterval    = 100 * time.Millisecond
-	coresPerCluster = 4
+	coresPerCluster = 2
 )
 
 var (
