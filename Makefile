@@ -42,8 +42,8 @@ divide_cores = $(shell echo $$((($(CORE_COUNT) + $(1) - 1) / $(1))))
 test: export GORACE += clear_shadow_mmap_threshold=1073741824
 test: setup-test build
 	go build -race ./...
-	go test -race -p $(call divide_cores,4) -parallel 6 -timeout 30m ./cmd/... ./internal/...
-	go test -race -p 1 -timeout 60m $$(go list ./test/... | grep -v /test/knownbugs)
+	go test -race -p $(call divide_cores,4) -parallel 8 -timeout 30m ./cmd/... ./internal/...
+	go test -race -p 1 -parallel $(call divide_cores,3) -timeout 65m $$(go list ./test/... | grep -v /test/knownbugs)
 	go test -race -parallel $(call divide_cores,2) -timeout 40m ./test/knownbugs
 
 include $(wildcard make/*.mk)
