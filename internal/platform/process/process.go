@@ -35,7 +35,8 @@ func Start(command *exec.Cmd, logPath string, parentDeathSignal syscall.Signal) 
 		command.SysProcAttr = &syscall.SysProcAttr{}
 	}
 	command.SysProcAttr.Pdeathsig = parentDeathSignal
-	command.SysProcAttr.Setpgid = true
+	// With kernel.sched_autogroup_enabled, the processes of one session share the processor weight of a single PostgreSQL backend.
+	command.SysProcAttr.Setsid = true
 
 	child := &Process{command: command, done: make(chan struct{})}
 	started := make(chan error)
