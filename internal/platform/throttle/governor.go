@@ -24,8 +24,6 @@ const (
 	// While the rate does not limit the reads, a pause costs time, so only one in sparsePauseInterval cycles has one.
 	sparsePauseInterval = 4
 	sampleInterval      = 15 * time.Millisecond
-	// resumePercent of the rate starts the reads that a pause has delayed within the rest of its cycle.
-	resumePercent = 150
 	// samplingDuration is how long sampling continues after the last read.
 	samplingDuration = 10 * time.Second
 )
@@ -36,8 +34,6 @@ const (
 type Governor struct {
 	env     *host.Environment
 	limiter *priorityLimiter
-	// resumeLimiter keeps the reads that became due during a pause from starting together.
-	resumeLimiter *Limiter
 	// rate is in bytes per second, or 0 for no limit.
 	rate                atomic.Int64
 	byteCount           atomic.Int64
@@ -53,7 +49,6 @@ type Governor struct {
 func NewGovernor(env *host.Environment) (*Governor, error) {
 	g := &Governor{env: env, demand: make(chan struct{}, 1)}
 	g.limiter = newPriorityLimiter(g.GetRate)
-	g.resumeLimiter = NewLimiter(func() int64 { return g.GetRate() * resumePercent / 100 })
 	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lagproof_pacing_bytes_per_second",
 		Help: "Rate to which the application's load limits copy, scrub and repair, or 0 for no limit.",
@@ -66,14 +61,7 @@ func (g *Governor) GetRate() int64 { return g.rate.Load() }
 
 // WaitForBytes blocks until byteCount more bytes may be read.
 func (g *Governor) WaitForBytes(ctx context.Context, byteCount int) error {
-	if err := g.waitForLimiter(ctx, byteCount, g.limiter.waitForBytes); err != nil {
-		return err
-	}
-	// At most one burst counts, so that a single large read does not pay twice.
-	if err := g.resumeLimiter.WaitForBytes(ctx, min(byteCount, int(g.resumeLimiter.GetRate()/burstsPerSecond))); err != nil {
-		return err
-	}
-	return g.WaitForPauseEnd(ctx)
+	return g.waitForLimiter(ctx, byteCount, g.limiter.waitForBytes)
 }
 
 // WaitForLowPriorityBytes is WaitForBytes for a read that leaves most of the rate to the others.

@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -35,30 +33,6 @@ const (
 	readerCount    = 8
 	windowDuration = 5 * time.Second
 )
-
-func TestReadsThatAreDueTogetherStartOneAfterAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const readCount, byteRate = 20, 20 << 20
-		governor, err := NewGovernor(&host.Environment{Config: config.NewDefault(), Metrics: prometheus.NewRegistry()})
-		require.NoError(t, err)
-		governor.rate.Store(byteRate)
-		governor.isRateCurrent.Update(func(isCurrent *bool) { *isCurrent = true })
-		time.Sleep(cycleDuration - getCycleOffset(time.Now()))
-		pauseStart, delays := time.Now(), make([]time.Duration, readCount)
-		var reads errgroup.Group
-		for index := range delays {
-			reads.Go(func() error {
-				defer func() { delays[index] = time.Since(pauseStart) }()
-				return governor.WaitForBytes(t.Context(), byteRate/readCount)
-			})
-		}
-		require.NoError(t, reads.Wait())
-		slices.Sort(delays)
-		require.GreaterOrEqual(t, delays[0], pauseDuration)
-		require.Greater(t, delays[2], delays[1])
-		require.InDelta(t, time.Second, delays[readCount-1], float64(60*time.Millisecond), "the mean rate is unchanged")
-	})
-}
 
 // runWorkers repeats step on each of conns until the result is called, and counts the steps in count.
 func runWorkers(b *testing.B, conns []*pgx.Conn, count *atomic.Int64, step func(*pgx.Conn) error) (stop func()) {
