@@ -26,6 +26,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [copy-on-saturated-hosts](decisions/copy-on-saturated-hosts.md) | The initial copy on saturated hosts | |
 | [copy-relay](decisions/copy-relay.md) | Sending bulk data out of the source site once | Replaced by [bulk-copy-pipeline](decisions/bulk-copy-pipeline.md) |
 | [copy-time-estimate](decisions/copy-time-estimate.md) | The time left of a copy | |
+| [copy-timeline](decisions/copy-timeline.md) | What a permitted cutover waits for | |
 | [cutover-backlog](decisions/cutover-backlog.md) | The backlog of a cutover | |
 | [cutover-hooks](decisions/cutover-hooks.md) | Where a pooler's hooks run | |
 | [cutover-protocol](decisions/cutover-protocol.md) | Switching all shards atomically in three round trips | |
