@@ -166,6 +166,17 @@ as on separate machines; there was no link delay. With three shards and 200 chan
 | In two earlier runs a step waited in silence for one lost or slow host. | Each step logs the silent hosts, late copies and blockers every 30 s, and has a timeout. |
 | A replacement host created a new primary if one connection to its peer failed. | With `-rerun` it always waits for the peer. |
 
+Two more rehearsals had four shards on 14 cores. The first had the scenario's rate and sessions for each shard, which saturated those cores at times.
+
+| Finding | Change |
+|---|---|
+| With the fix above, the shard whose agent survived matched after 10.8 and 6.8 s, and regional reads paused for 4.3 and 1.4 s. While a host is silent each `status` takes 3 s, so the runner cannot measure less than about 6 s. | None |
+| A new precondition of `compare`, that `status` counts no client, held while the load still ran, and the checksums differed. After a promotion, `status` omits the gateways of the lost site although they serve clients. | The runner reads each gateway's metric. |
+| On the saturated cores the hot shard fell into [its queue for row locks](../decisions/cutover-backlog.md) twice, and its open transactions blocked a cutover for 40 s after the heal. | None. The plan has a hot factor of 3, on a host of its own. |
+| A row lock on `lagproof.position` appears as the bottleneck `apply:error`, because the applier's lock timeout is retried as an error. | None |
+
+We expected the adoption of the hot shard to be slow across 80 ms. With its 3.2 million narrow rows, about 100,000 stale ones, 5,400 changes/s and few documents, a cutover was permitted after 36 s.
+
 ## Details omitted from the manual
 
 ### Scale test
