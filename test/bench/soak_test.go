@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -92,7 +93,9 @@ func BenchmarkSoak(b *testing.B) {
 // approachWraparound restarts the database of site remainingCount transactions before a wraparound of their IDs.
 func (f *fixture) approachWraparound(site string, remainingCount float64) {
 	endpoints := f.GetEndpoints().Shards[0].Copies[site]
-	pgtest.Exec(f.b, endpoints.DSN, "VACUUM FREEZE")
+	pgtest.Exec(f.b, endpoints.DSN, "ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+	f.executeInEveryDatabase(endpoints.DSN, "ANALYZE")
+	f.executeInEveryDatabase(endpoints.DSN, "VACUUM FREEZE")
 	nodeNames := []string{endpoints.Node}
 	if slices.Contains(devcluster.SitesWithStandby, site) {
 		nodeNames = append(nodeNames, endpoints.Node+"-standby")
@@ -107,8 +110,15 @@ func (f *fixture) approachWraparound(site string, remainingCount float64) {
 	for _, name := range nodeNames {
 		f.InjectFault("start", name, "--only", "database")
 	}
-	// Each relfrozenxid is now in the future. Without this correction, autovacuum would reject every new row.
-	pgtest.Exec(f.b, endpoints.DSN, "VACUUM FREEZE")
+	// Each relfrozenxid is now in the future, so autovacuum would reject every new row. It retries an anti-wraparound
+	// vacuum that fails in any database before it serves the others.
+	f.executeInEveryDatabase(endpoints.DSN, "VACUUM FREEZE")
+}
+
+func (f *fixture) executeInEveryDatabase(dsn, sql string) {
+	for _, name := range pgtest.QueryValue[[]string](f.b, dsn, "SELECT array_agg(datname::text) FROM pg_database") {
+		pgtest.Exec(f.b, strings.Replace(dsn, "/"+devcluster.Database+"?", "/"+name+"?", 1), sql)
+	}
 }
 
 // shutDownServer ends a server with the shutdown checkpoint that pg_resetwal requires, which no fault writes.
