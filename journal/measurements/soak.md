@@ -31,7 +31,9 @@ After 66 million changes, every site had passed its wraparound and no node had r
 They were constant until 2,150 s, and then grew by 8 MiB a minute. The test moves the next transaction ID with `pg_resetwal`, and had corrected `relfrozenxid` only in the application's
 database. Each autovacuum of `template1` therefore failed. Two million transactions after the wraparound, which is the test's `autovacuum_freeze_max_age`, that database became
 the launcher's first choice: the errors in the server's log rose from one a minute to six in the same minute as the growth began. We infer that no worker then reached the application's database.
-The replicas commit too few transactions to reach that age, and stayed flat. The run has not been repeated.
+The replicas commit too few transactions to reach that age, and stayed flat.
+
+The test now freezes every database. In a run of 45 s at 500 changes/s, all four then had a valid `datfrozenxid` and the server logged no error. That does not reach the freeze age, and the long run has not been repeated.
 
 ## Limits of this result
 
