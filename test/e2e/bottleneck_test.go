@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -66,7 +67,8 @@ func TestStatusNamesEachPlantedBottleneck(t *testing.T) {
 	require.Equal(t, holders[0].PgConn().PID(), lock.BlockingPID)
 	waitForBottleneck(t, cluster, "cloud-b", stage.Apply, bottleneck.CauseProcessors, bottleneck.TrendGrowing)
 	waitForBottleneck(t, cluster, "cloud-c", stage.Apply, bottleneck.CauseDisk, bottleneck.TrendGrowing)
-	require.Regexp(t, fmt.Sprintf(`lock of backend %d, .*not catching up`, lock.BlockingPID), cluster.MustRun("status").Stdout)
+	lockPattern := regexp.MustCompile(fmt.Sprintf(`lock of backend %d, .*not catching up`, lock.BlockingPID))
+	harness.WaitUntil(t, "status names the lock", func() bool { return lockPattern.MatchString(cluster.MustRun("status").Stdout) })
 	for site, expected := range map[string]string{"cloud-a": "lock", "cloud-b": "processors", "cloud-c": "disk"} {
 		page.waitForText("[data-site="+site+"] .bottleneck", "Apply: "+expected)
 	}

@@ -81,10 +81,12 @@ func TestLogIsAppliedAndVerifiedDuringAnIndexBuild(t *testing.T) {
 		f.execute("UPDATE item SET code = -code WHERE id BETWEEN 2 AND 100",
 			"CREATE TABLE similar_item (LIKE item INCLUDING ALL)")
 		f.RequireMatch()
-		refusal := f.Run("cutover", "--to", "cloud-a", "--dry-run")
-		require.NotZero(t, refusal.ExitStatus)
-		require.Contains(t, refusal.String(), "index public.item_suspend_idx is still being built")
-		require.NotContains(t, refusal.String(), "bypass_fence")
+		harness.WaitUntil(t, "the refusal names the index", func() bool {
+			refusal := f.Run("cutover", "--to", "cloud-a", "--dry-run")
+			require.NotZero(t, refusal.ExitStatus)
+			require.NotContains(t, refusal.String(), "bypass_fence")
+			return strings.Contains(refusal.String(), "index public.item_suspend_idx is still being built")
+		})
 
 		f.InjectFault("restart", "cloud-a-0", "--only", "process")
 		f.execute("ALTER INDEX item_suspend_idx RENAME TO item_code", "COMMENT ON INDEX item_code IS 'kept'",

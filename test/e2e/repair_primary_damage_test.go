@@ -116,7 +116,9 @@ func TestOverwrittenMismatchOutlivesAPromotion(t *testing.T) {
 	cluster.MustRun(promoteArguments...)
 	waitForMismatches(t, cluster, "overwritten", map[string]int{"cloud-a public.invoice different": 1})
 	requireStdout(t, cluster.Run("mismatches", "--open"), "id=7")
-	requireStdout(t, cluster.Run("status"), "only you can choose the right version")
+	harness.WaitUntil(t, "status asks for the operator's choice", func() bool {
+		return strings.Contains(cluster.Run("status").Stdout, "only you can choose the right version")
+	})
 
 	cluster.InjectFault("kill", "cloud-a-0", "--only", "process")
 	cluster.InjectFault("start", "cloud-a-0")

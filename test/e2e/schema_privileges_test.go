@@ -78,8 +78,10 @@ func TestMigrationWithoutSuperuser(t *testing.T) {
 		// Without event triggers, a schema change blocks cutover until it has been made on the target too.
 		const schemaChange = "CREATE INDEX note_body ON note (body)"
 		pgtest.Exec(t, sourceDSN, schemaChange)
-		refusal := directory.requireExit(harness.ExitRefused, "cutover", "--to", "cloud-a", "--timeout", "5s")
-		require.Contains(t, refusal.Stdout+refusal.Stderr, "index public.note_body is missing")
+		harness.WaitUntil(t, "the refusal names the index", func() bool {
+			refusal := directory.requireExit(harness.ExitRefused, "cutover", "--to", "cloud-a", "--timeout", "5s")
+			return strings.Contains(refusal.Stdout+refusal.Stderr, "index public.note_body is missing")
+		})
 		pgtest.Exec(t, targetDSN, schemaChange)
 		for _, dsn := range []string{targetDSN, sourceDSN} {
 			pgtest.Exec(

@@ -21,10 +21,10 @@ func TestRollbackKeepsRoleChangesAndNamesThoseOfTheOldPrimary(t *testing.T) {
 		DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET app.currency = EUR', current_database()); END $$`)
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "CREATE ROLE stale LOGIN")
 
-	refusal := cluster.Run("cutover", "--to", "onprem", "--timeout", "5s").RequireExit(t, harness.ExitRefused)
-	for _, name := range []string{"role:stale", "role:replicator:login"} {
-		require.Contains(t, refusal.Stdout+refusal.Stderr, "accept "+name)
-	}
+	harness.WaitUntil(t, "the refusal names both roles", func() bool {
+		refusal := cluster.Run("cutover", "--to", "onprem", "--timeout", "5s").RequireExit(t, harness.ExitRefused).String()
+		return strings.Contains(refusal, "accept role:stale") && strings.Contains(refusal, "accept role:replicator:login")
+	})
 	require.False(t, pgtest.QueryValue[bool](t, cluster.GetDSN(0, "cloud-b"), "SELECT to_regrole('stale') IS NOT NULL"))
 	// A standby of the old primary could depend on the replication role, so lagproof has left it alone.
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "DROP ROLE stale")

@@ -67,7 +67,9 @@ func TestErrorsOfFunctionsPutNoRowValueInLogsOrStatus(t *testing.T) {
 			strings.Contains(status, "ALTER TABLE public.card failed")
 	})
 	require.NotContains(t, status, cardNumber)
-	require.Contains(t, cluster.ReadLog("cloud-a-0"), "check_card(text) line")
+	harness.WaitUntil(t, "the agent logs the failure", func() bool {
+		return strings.Contains(cluster.ReadLog("cloud-a-0"), "check_card(text) line")
+	})
 	for node, content := range harness.ReadNodeLogs(cluster.Directory) {
 		require.NotContains(t, string(content), cardNumber, node)
 	}
