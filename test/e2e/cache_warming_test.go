@@ -12,12 +12,13 @@ import (
 func TestCutoverWarmsThePagesThatThePrimaryUses(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartVerified(t, harness.Options{
-		Arguments: []string{"--postgres-setting", "shared_buffers=8MB"},
+		// The catalog pages that a cutover reads must be a small share of the buffers, or they evict the tables' pages.
+		Arguments: []string{"--postgres-setting", "shared_buffers=32MB"},
 		// A scrub of table call would evict every shared buffer.
 		Settings: []string{"scrub.interval=1h"},
 		InitSQL: `CREATE TABLE tariff (id int PRIMARY KEY, note text); CREATE TABLE call (LIKE tariff INCLUDING ALL);
 			INSERT INTO tariff SELECT n, repeat('t', 400) FROM generate_series(1, 2000) AS n;
-			INSERT INTO call SELECT n, repeat('c', 400) FROM generate_series(1, 50000) AS n; VACUUM ANALYZE`,
+			INSERT INTO call SELECT n, repeat('c', 400) FROM generate_series(1, 160000) AS n; VACUUM ANALYZE`,
 	})
 	// This waits for the reads that follow the initial copy.
 	cluster.MustRun("cutover", "--to", "cloud-a", "--dry-run", "--timeout", harness.Timeout.String())
@@ -29,8 +30,17 @@ func TestCutoverWarmsThePagesThatThePrimaryUses(t *testing.T) {
 		return hitCount / (hitCount + readCount)
 	}
 	queries := []string{"SELECT max(note) FROM tariff", "SELECT max(note) FROM call WHERE id BETWEEN 1000 AND 3000"}
+	evictTargetPages := func() {
+		for range 4 {
+			measureHitShare("cloud-a", "SELECT max(note) FROM call WHERE ctid > '(500,0)' AND ctid < '(8500,0)'")
+		}
+	}
+	evictTargetPages()
+	for _, query := range queries {
+		require.Less(t, measureHitShare("cloud-a", query), 0.2, "before the cutover: %s", query)
+	}
+	evictTargetPages()
 	for range 8 {
-		measureHitShare("cloud-a", "SELECT max(note) FROM call WHERE ctid > '(500,0)' AND ctid < '(2500,0)'")
 		measureHitShare("onprem", queries[0])
 		measureHitShare("onprem", queries[1])
 	}
