@@ -256,7 +256,7 @@ func (f *upgradeFixture) changeSchema() {
 // changes the primary, and the application writes.
 func (f *upgradeFixture) requireNodesToWait() {
 	t := f.t
-	require.Contains(t, f.Run("status").String(), "finish the upgrade")
+	harness.WaitUntil(t, "status names the upgrade", func() bool { return strings.Contains(f.Run("status").String(), "finish the upgrade") })
 	f.OperatorBinary = harness.BuildReleasedBinary(t, f.release)
 	require.NotZero(t, f.Run("cutover", "--to", "cloud-a", "--timeout", "2s").ExitStatus)
 	f.OperatorBinary = f.newBinary
