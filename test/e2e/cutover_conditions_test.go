@@ -148,10 +148,12 @@ func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 		return <-results
 	}
 	targetDSN := cluster.GetDSN(0, "cloud-a")
+	// lagproof.agent has no effect in a session of another role.
+	const skipCaptureSQL = "SET SESSION AUTHORIZATION lagproof; SET lagproof.agent = on; "
 	for _, change := range []struct{ dsn, sql, expectedText, undoSQL string }{
 		{
-			sourceDSN, "SET lagproof.agent = on; CREATE VIEW uncaptured AS SELECT 1", "the schema of shard0 at onprem",
-			"SET lagproof.agent = on; DROP VIEW uncaptured",
+			sourceDSN, skipCaptureSQL + "CREATE VIEW public.uncaptured AS SELECT 1", "the schema of shard0 at onprem",
+			skipCaptureSQL + "DROP VIEW public.uncaptured",
 		},
 		{
 			sourceDSN, "SELECT pg_create_logical_replication_slot('late', 'pgoutput')", "slot:late",
@@ -168,6 +170,7 @@ func TestChangeDuringTheHoldIsMovedOrAbortsTheAttempt(t *testing.T) {
 		require.Contains(t, stderr, change.expectedText)
 		pgtest.Exec(t, change.dsn, change.undoSQL)
 	}
+	require.Zero(t, pgtest.QueryValue[int](t, sourceDSN, "SELECT count(*) FROM lagproof.ddl_history"))
 	cutOverAround(sourceDSN, `CREATE ROLE depot LOGIN; REVOKE billing FROM clerk; SELECT lo_from_bytea(7, 'late');
 		INSERT INTO staging VALUES (1)`).RequireExit(t, harness.ExitSuccess)
 	require.Equal(t, "late1", pgtest.QueryValue[string](t, targetDSN, "SELECT encode(lo_get(7), 'escape') || id FROM staging"))

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,7 +104,10 @@ func TestUnloggedTablesFollowDDL(t *testing.T) {
 		_, err := pgtest.Connect(t, cluster.GetDSN(0, "onprem")).Exec(t.Context(), "SET ROLE billing; "+statement)
 		require.Regexp(t, "lagproof fence|permission denied for function", err, statement)
 	}
-	require.Contains(t, cluster.MustRun("status").Stdout, "Large objects and unlogged tables: cloud-b is ")
+	// The new primary reports its former delay until its next round.
+	harness.WaitUntil(t, "status has the delays of the replicas alone", func() bool {
+		return strings.Contains(cluster.MustRun("status").Stdout, "Large objects and unlogged tables: cloud-b is ")
+	})
 	cluster.MustRun("uninstall", "--unfence-old-primary")
 	pgtest.Exec(t, cluster.GetDSN(0, "onprem"), "SET ROLE billing; SELECT lo_unlink(1)")
 }
