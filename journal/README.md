@@ -132,6 +132,7 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [fault-check-of-gap-fill-and-objects](measurements/fault-check-of-gap-fill-and-objects.md) | Gap fills, sequences, late fences, large objects and pooler hooks under load and faults | |
 | [fault-check-of-large-data-paths](measurements/fault-check-of-large-data-paths.md) | Large transactions, index builds, gaps and range repair under load and faults | |
 | [fault-check-of-the-redesigns](measurements/fault-check-of-the-redesigns.md) | The redesigned paths under load and faults | |
+| [final-fault-check](measurements/final-fault-check.md) | Chaos, planted bugs, histories and reproductions on the final code, and the eleven wrong answers | |
 | [full-size-after-the-redesigns](measurements/full-size-after-the-redesigns.md) | The full-size test after the redesigns | |
 | [gateway-throughput](measurements/gateway-throughput.md) | Gateway throughput | |
 | [many-tables](measurements/many-tables.md) | Draining thousands of tables | |
