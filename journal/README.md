@@ -129,10 +129,12 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [chaos-test](measurements/chaos-test.md) | The chaos test | |
 | [complete-benchmark-run](measurements/complete-benchmark-run.md) | Running every benchmark in one command | |
 | [cost-of-the-correctness-fixes](measurements/cost-of-the-correctness-fixes.md) | What the fixes after fe3df62 cost | |
+| [earlier-benchmarks](measurements/earlier-benchmarks.md) | The benchmark page before the final build | |
 | [fault-check-of-gap-fill-and-objects](measurements/fault-check-of-gap-fill-and-objects.md) | Gap fills, sequences, late fences, large objects and pooler hooks under load and faults | |
 | [fault-check-of-large-data-paths](measurements/fault-check-of-large-data-paths.md) | Large transactions, index builds, gaps and range repair under load and faults | |
 | [fault-check-of-the-redesigns](measurements/fault-check-of-the-redesigns.md) | The redesigned paths under load and faults | |
 | [final-fault-check](measurements/final-fault-check.md) | Chaos, planted bugs, histories and reproductions on the final code, and the eleven wrong answers | |
+| [final-scenario](measurements/final-scenario.md) | The whole scenario on the final build, and where its time goes | |
 | [full-size-after-the-redesigns](measurements/full-size-after-the-redesigns.md) | The full-size test after the redesigns | |
 | [gateway-throughput](measurements/gateway-throughput.md) | Gateway throughput | |
 | [many-tables](measurements/many-tables.md) | Draining thousands of tables | |
@@ -145,8 +147,9 @@ describes today's. `bugs/` has one record for each fault, named after its effect
 | [scale-test](measurements/scale-test.md) | The scale test | |
 | [separate-hosts](measurements/separate-hosts.md) | Benchmarks on separate hosts | |
 | [slot-reading](measurements/slot-reading.md) | Reading a slot quickly | Partly replaced by [capture-readers](decisions/capture-readers.md) |
+| [soak](measurements/soak.md) | The soak test | |
 | [source-cost](measurements/source-cost.md) | The cost of the fence and of decoding | Replaced by [source-processor-time](measurements/source-processor-time.md) |
 | [source-processor-time](measurements/source-processor-time.md) | The source's processor time on application workloads | |
-| [test-concurrency](measurements/test-concurrency.md) | Two copy tests that failed in a full run | |
+| [test-concurrency](measurements/test-concurrency.md) | How many tests run at once, on 32 and on 8 cores | |
 | [vote-with-many-sequences](measurements/vote-with-many-sequences.md) | The vote with 2,300 sequences | |
 | [where-the-time-goes-63c854af](measurements/where-the-time-goes-63c854af.md) | Where the time goes at 63c854af | |
