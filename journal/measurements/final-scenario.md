@@ -46,7 +46,7 @@ The hosts' own samples were not collected after the isolation, so the heal has n
 
 - I expected a restart of the hot shard's load to clear its queue for good. It lasted a few minutes.
 - I expected 45 s to admit any transaction. Single ones waited for over 200 s.
-- The runbook's rehearsals had no steal time, and so never showed that one host in 23 decides whether a cutover is permitted.
+- The rehearsals had no steal time, and so never showed that one host in 23 decides whether a cutover is permitted.
 
 ## One machine
 
